@@ -62,7 +62,8 @@ impl<V> DeduplicatingVerifier<V> {
     /// Returns a verifier that knows no transaction.
     pub fn new(inner: V) -> Self {
         let slots = (0..SLOT_COUNT).map(|_| AtomicU64::new(0)).collect();
-        Self { inner, slots, batches: Mutex::new(vec![Weak::new(); BATCH_COUNT]), next_batch_number: AtomicU16::new(0) }
+        let batches = Mutex::new((0..BATCH_COUNT).map(|_| Weak::new()).collect());
+        Self { inner, slots, batches, next_batch_number: AtomicU16::new(0) }
     }
 
     fn lock_batches(&self) -> MutexGuard<'_, Vec<Weak<Batch>>> {

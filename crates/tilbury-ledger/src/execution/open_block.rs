@@ -19,6 +19,10 @@ use crate::receipts::ReceiptRun;
 use crate::state::accounts::WorkingSet;
 use crate::state::{State, StateCache};
 
+/// A part reserves memory for the tree of this many parts of its own size. So the tree is copied to a larger allocation
+/// before the slot, and seldom by the last part, for which a vote waits.
+const RESERVED_PART_COUNT: usize = 3;
+
 /// A block of which the operations and the first batches are executed.
 ///
 /// Its replay keys and key entries are in lists that it shares with its parent, so it must be finished or reverted before
@@ -90,14 +94,14 @@ impl OpenBlock {
     /// Executes those of the block's `batches` that are not executed yet. A later part, or [`Self::finish_block`], can
     /// add more.
     pub(crate) fn execute_part(&mut self, parent: &State, batches: &[Arc<Batch>]) {
-        self.execute_batches(parent, batches);
+        self.execute_batches(parent, batches, RESERVED_PART_COUNT);
         // The lookups of the next part find this part's entries only through the indices.
         self.executor.replay.finish_part();
         self.executor.keys.finish_part();
     }
 
-    /// Executes those of `batches` that are not executed yet.
-    fn execute_batches(&mut self, parent: &State, batches: &[Arc<Batch>]) {
+    /// Executes those of `batches` that are not executed yet, and reserves memory for `part_count` such parts.
+    fn execute_batches(&mut self, parent: &State, batches: &[Arc<Batch>], part_count: usize) {
         let first_index = self.count_batches();
         let executor = &mut self.executor;
         let prepared = prepare_runs(batches, first_index, executor.time_ms, self.header.get_rules());
@@ -111,16 +115,17 @@ impl OpenBlock {
         let weight: usize = batches[first_index..].iter().map(|batch| batch.get_weight()).sum();
         executor.batches.extend_from_slice(&batches[first_index..]);
         let indices = executor.list_run_indices(&runs);
+        self.receipt_tree.expect_leaves(part_count * weight);
         // The worker threads hash the receipts of a run and free its memory while this thread executes the next ones.
         let executed_runs = runs.into_iter().zip(indices).map(|(run, indices)| {
             executor.execute_run(&run, indices);
             (run, std::mem::take(&mut executor.receipts))
         });
-        let hashed_runs =
-            map_produced_tasks(executed_runs, weight, |(_, receipts)| (receipts.hash_leaves(batches), receipts));
-        let (leaves, receipt_runs): (Vec<_>, Vec<_>) = hashed_runs.into_iter().unzip();
+        let receipt_runs = map_produced_tasks(executed_runs.enumerate(), weight, |(index, (_, receipts))| {
+            self.receipt_tree.add_leaves(self.receipt_runs.len() + index, receipts.hash_leaves(batches));
+            receipts
+        });
         self.receipt_runs.extend(receipt_runs);
-        self.receipt_tree.append_leaves(leaves);
     }
 
     /// Removes the block's entries from the memory of `parent`.
@@ -134,8 +139,8 @@ impl OpenBlock {
     /// The returned state has the accounts of `parent` until the returned buffer is committed.
     pub(crate) fn finish_block(mut self, parent: &State, checked: &CheckedBlock) -> (ExecutedBlock, State, WorkingSet) {
         let CheckedBlock { block: Block { header, attestations, .. }, batches, .. } = checked;
-        self.execute_batches(parent, batches);
-        let Self { mut executor, applied_operations, mut receipt_runs, mut receipt_tree, .. } = self;
+        self.execute_batches(parent, batches, 1);
+        let Self { mut executor, applied_operations, mut receipt_runs, receipt_tree, .. } = self;
         executor.governance.holdings.commit_changes();
         let rewards =
             executor.staking.settle_block(header, attestations, &mut executor.fee_pools, &executor.governance);
@@ -144,7 +149,7 @@ impl OpenBlock {
         let Executor { accounts, replay, keys, fee_pools, mut staking, mut governance, receipts, time_ms, .. } =
             executor;
         let (replay, keys) = (replay.finish_block(time_ms), keys.finish_block());
-        receipt_tree.append_leaves(vec![receipts.hash_leaves(batches)]);
+        receipt_tree.add_leaves(receipt_runs.len(), receipts.hash_leaves(batches));
         receipt_runs.push(receipts);
         let receipt_tree = receipt_tree.build_tree();
         let header = Header { receipts_root: receipt_tree.compute_root(), ..header.clone() };
