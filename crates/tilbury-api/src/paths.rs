@@ -42,6 +42,8 @@ pub const SUBMISSION_STREAM_WITH_DELAY: &str = "/v1/submit?delivery_delay";
 pub const SUBSCRIPTION: &str = "/v1/subscribe";
 /// WebSocket with a [`crate::MultiplexedQuery`], on which [`crate::MultiplexedRequest`]s select any number of streams.
 pub const MULTIPLEXED_SUBSCRIPTION: &str = "/v1/streams";
+/// WebSocket: binary [`crate::CommitFeedMessage`]s.
+pub const COMMIT_FEED: &str = "/v1/commit-feed";
 /// WebSocket: binary [`crate::BlockFeedMessage`]s.
 pub const BLOCK_FEED: &str = "/v1/block-feed";
 /// `GET`: binary [`crate::RecentBlock`] of a block that is in memory, final or not.

@@ -65,6 +65,16 @@ pub(crate) const HOLD_STATE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The longest delay that the other gateways add to a sale by default.
 pub(crate) const COMPARISON_TIMEOUT: Duration = Duration::from_millis(500);
+/// Time beyond its round trip for which a timely gateway's announcement of a block is awaited.
+pub(crate) const ANNOUNCEMENT_ALLOWANCE: Duration = Duration::from_millis(20);
+/// Time for which a gateway counts as late after the last sign of it. It keeps connections from moving back and forth.
+pub(crate) const LATENESS_DURATION: Duration = Duration::from_secs(4);
+/// First delay before a commit feed connects again, before jitter. It doubles.
+pub(crate) const MIN_FEED_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Limit of that delay. A gateway that has returned is left out of comparisons until the next attempt.
+pub(crate) const MAX_FEED_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The delay after a gateway has answered that it has no commit feed.
+pub(crate) const MISSING_FEED_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// First delay before a gateway that has not proven the block is asked again, before jitter. It doubles.
 pub(crate) const MIN_COMPARISON_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Limit of that delay.
@@ -81,6 +91,8 @@ pub(crate) const STANDING_AUDIT_INTERVAL: Duration = Duration::from_secs(45 * 60
 /// It makes the gateway send a heartbeat on that connection every 40 s, within the usual idle timeouts of proxies: 50 s
 /// and 60 s.
 pub(crate) const STANDING_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Time between two checks whether another gateway suits the active connection better.
+pub(crate) const PLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// Without WebSockets, the shortest time between a request that yields no receipt and the next one.
 pub(crate) const MIN_STREAM_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The part of the heartbeat interval that is left for such a request.

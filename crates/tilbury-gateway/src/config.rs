@@ -5,6 +5,7 @@ use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tilbury_api::FailureDomain;
 use tilbury_types::{Address, ChainParameters};
 use tokio_rustls::TlsAcceptor;
 
@@ -32,6 +33,9 @@ pub struct GatewayConfig {
     pub access: Option<AccessConfig>,
     /// The certificate with which it terminates TLS. Without one, it serves plain HTTP.
     pub tls: Option<TlsConfig>,
+    /// The name that it shares with the servers that can fail together with it, such as those of its region. A client
+    /// keeps its two connections in different domains.
+    pub failure_domain: Option<FailureDomain>,
     /// Maximum number of client connections. The open-file limit can lower it. A terminal with an open invoice has two.
     pub max_connections: NonZeroUsize,
     /// Maximum rate, and burst, of requests and WebSocket messages from one IP address.
@@ -71,6 +75,7 @@ impl Default for GatewayConfig {
             listen_address: (Ipv4Addr::LOCALHOST, 7402).into(),
             access: None,
             tls: None,
+            failure_domain: None,
             max_connections: const { NonZeroUsize::new(131_072).unwrap() },
             max_requests_per_second: const { NonZeroU32::new(50_000).unwrap() },
             max_buffered_bytes: const { NonZeroUsize::new(256 << 20).unwrap() },
@@ -121,6 +126,7 @@ impl GatewayConfig {
             listen_address: self.listen_address,
             tokens: TokenVerifier::load(self.access.as_ref(), self.listen_address)?,
             tls: self.tls.as_ref().map(TlsConfig::open_files).transpose()?.map(Arc::new),
+            failure_domain: self.failure_domain.clone(),
             max_connections: self.max_connections,
             max_requests_per_second: self.max_requests_per_second,
             max_buffered_bytes: self.max_buffered_bytes,
@@ -152,6 +158,7 @@ pub(crate) struct ServerConfig {
     pub(crate) listen_address: SocketAddr,
     pub(crate) tokens: Option<Arc<TokenVerifier>>,
     pub(crate) tls: Option<Arc<WatchedFiles<TlsAcceptor>>>,
+    pub(crate) failure_domain: Option<FailureDomain>,
     pub(crate) max_connections: NonZeroUsize,
     pub(crate) max_requests_per_second: NonZeroU32,
     pub(crate) max_buffered_bytes: NonZeroUsize,

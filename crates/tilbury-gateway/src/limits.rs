@@ -73,6 +73,8 @@ pub(crate) struct Limits {
     pub(crate) submission_streams: Capacity,
     pub(crate) multiplexed_subscriptions: Capacity,
     pub(crate) block_feeds: Capacity,
+    /// Each also counts among `subscriptions`. A client works without them, so they leave half of those to streams.
+    pub(crate) commit_feeds: Capacity,
     pub(crate) stream_entries: Capacity,
     /// Request bodies, and submissions until they are answered.
     pub(crate) request_buffers: Arc<BufferPool>,
@@ -86,6 +88,11 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
+    /// Returns the number of subscriptions to streams.
+    pub(crate) fn get_subscriber_count(&self) -> usize {
+        self.subscriptions.get_used_count().saturating_sub(self.commit_feeds.get_used_count())
+    }
+
     /// Returns the limits of a server that needs `upstream_socket_count` descriptors besides the reserved ones.
     pub(crate) fn new(config: &ServerConfig, upstream_socket_count: usize) -> Self {
         let file_limit = rlimit::Resource::NOFILE.get_soft().map_or(usize::MAX, |limit| limit as usize);
@@ -99,6 +106,7 @@ impl Limits {
             subscriptions: Capacity::new("subscriptions", subscription_limit),
             submission_streams: Capacity::new("submission streams", MAX_SUBMISSION_STREAM_COUNT),
             multiplexed_subscriptions: Capacity::new("multiplexed subscriptions", MAX_MULTIPLEXED_SUBSCRIPTION_COUNT),
+            commit_feeds: Capacity::new("commit feeds", subscription_limit / 2),
             block_feeds: Capacity::new("block feeds", MAX_BLOCK_FEED_COUNT),
             stream_entries: Capacity::new("multiplexed accounts and streams", MAX_STREAM_ENTRY_COUNT),
             request_buffers: BufferPool::new("request bodies", pool_size),

@@ -33,7 +33,7 @@ pub(crate) type SharedService = axum::extract::State<Arc<ApiService>>;
 
 impl ApiService {
     pub(crate) fn build_status(&self) -> Status {
-        Status { subscriber_count: self.limits.subscriptions.get_used_count(), ..self.backend.build_status() }
+        Status { subscriber_count: self.limits.get_subscriber_count(), ..self.backend.build_status() }
     }
 
     /// As [`Backend::prove_accounts`]. Later requests find every receipt that the records count.

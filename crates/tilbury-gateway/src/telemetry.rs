@@ -56,7 +56,7 @@ pub(crate) fn describe_metrics() {
 /// Sets the gauges of the service and of its backend.
 pub(crate) fn sample_gauges(ApiService { limits, backend, .. }: &ApiService) {
     gauge!("tilbury_gateway_connections").set(limits.connections.get_used_count() as f64);
-    gauge!("tilbury_gateway_subscriptions").set(limits.subscriptions.get_used_count() as f64);
+    gauge!("tilbury_gateway_subscriptions").set(limits.get_subscriber_count() as f64);
     let delay_ms = backend.get_delivery_delay_ms().unwrap_or(0);
     gauge!("tilbury_gateway_delivery_delay_seconds").set(f64::from(delay_ms) / 1000.0);
     let pools = [&limits.request_buffers, &limits.read_buffers, &limits.write_buffers];

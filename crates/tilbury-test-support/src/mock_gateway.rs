@@ -1,5 +1,6 @@
 //! A gateway that serves a [`MockChain`] with one chosen fault.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
@@ -17,8 +18,8 @@ use axum::{Json, Router};
 use futures_util::SinkExt;
 use parking_lot::{Mutex, MutexGuard};
 use tilbury_api::{
-    AmountView, ApiError, CatchUpQuery, ControlsView, ErrorCode, FinalityMode, FinalityQuery, HeightRange,
-    ReceiptStream, Refusal, ServerMessage, Status, StreamRange, SubscriptionQuery, paths,
+    AmountView, ApiError, CatchUpQuery, CommitFeedMessage, ControlsView, ErrorCode, FinalityMode, FinalityQuery,
+    HeightRange, ReceiptStream, Refusal, ServerMessage, Status, StreamRange, SubscriptionQuery, paths,
 };
 use tilbury_client::GatewayPool;
 use tilbury_light::LightClient;
@@ -149,6 +150,10 @@ struct Server {
     /// The `heartbeat_ms` of each subscription that was ever opened.
     heartbeat_intervals_ms: Mutex<Vec<u64>>,
     backlog_edit: Mutex<Option<BacklogEdit>>,
+    failure_domain: Mutex<Option<&'static str>>,
+    /// See [`MockGateway::set_delay`].
+    delay: Mutex<Duration>,
+    finality_request_count: AtomicUsize,
 }
 
 impl Server {
@@ -193,6 +198,9 @@ impl MockGateway {
             received_count: AtomicUsize::new(0),
             heartbeat_intervals_ms: Mutex::default(),
             backlog_edit: Mutex::new(None),
+            failure_domain: Mutex::new(None),
+            delay: Mutex::default(),
+            finality_request_count: AtomicUsize::new(0),
         });
         let router = Router::new()
             .route(paths::STATUS, get(serve_status))
@@ -209,6 +217,7 @@ impl MockGateway {
             .route(paths::ANCESTRY_PROOF, get(serve_ancestry))
             .route(paths::VALIDATOR_SET, get(serve_validator_set))
             .route(paths::SUBSCRIPTION, get(accept_subscription))
+            .route(paths::COMMIT_FEED, get(accept_commit_feed))
             .route(paths::PAYMENT_PROOF, get(serve_payment))
             .route(paths::KEY_PROOF, get(serve_key))
             .route(paths::HOLD_PROOF, get(serve_holding))
@@ -239,6 +248,20 @@ impl MockGateway {
         self.server.lag_block_count.store(lag_block_count, Ordering::SeqCst);
     }
 
+    pub fn set_failure_domain(&self, name: &'static str) {
+        *self.server.failure_domain.lock() = Some(name);
+    }
+
+    /// Delays each block on the commit feed by `delay`, and each answer by the round trip that this implies.
+    pub fn set_delay(&self, delay: Duration) {
+        *self.server.delay.lock() = delay;
+    }
+
+    /// Returns the number of requests for a finality proof.
+    pub fn get_finality_request_count(&self) -> usize {
+        self.server.finality_request_count.load(Ordering::SeqCst)
+    }
+
     pub fn list_heartbeat_intervals_ms(&self) -> Vec<u64> {
         self.server.heartbeat_intervals_ms.lock().clone()
     }
@@ -263,7 +286,16 @@ async fn apply_outage(State(server): SharedServer, request: Request, next: Next)
     match server.get_fault() {
         Fault::Unavailable => axum::http::StatusCode::BAD_GATEWAY.into_response(),
         Fault::Hung => std::future::pending().await,
-        _ => next.run(request).await,
+        _ => {
+            let (delay, failure_domain) = (*server.delay.lock(), *server.failure_domain.lock());
+            // A WebSocket has a connection of its own, whose handshake takes another round trip.
+            let trip_count = if request.headers().contains_key("upgrade") { 4 } else { 2 };
+            if !delay.is_zero() {
+                tokio::time::sleep(delay * trip_count).await;
+            }
+            let header = failure_domain.map(|name| [(tilbury_api::FAILURE_DOMAIN_HEADER, name)]);
+            (header, next.run(request).await).into_response()
+        }
     }
 }
 
@@ -464,6 +496,7 @@ fn forge_amount(proof: &mut PaymentProof, fault: Fault) {
 }
 
 async fn serve_finality(State(server): SharedServer, Query(query): Query<FinalityQuery>) -> Response {
+    server.finality_request_count.fetch_add(1, Ordering::SeqCst);
     match server.get_fault() {
         Fault::RefusedFinalityProofs => return axum::http::StatusCode::BAD_GATEWAY.into_response(),
         Fault::RefusedNextFinalityProof => {
@@ -505,6 +538,38 @@ async fn serve_validator_set(
     (term <= state.get_finalized_term())
         .then(|| encode(state.blocks.get_set(term)))
         .ok_or(axum::http::StatusCode::NOT_FOUND)
+}
+
+async fn accept_commit_feed(State(server): SharedServer, upgrade: WebSocketUpgrade) -> Response {
+    use Fault::{RefusedFinalityProofs, RefusedNextFinalityProof, UnansweredFinalityProofs};
+    // These faults hide the gateway's blocks.
+    if matches!(server.get_fault(), RefusedFinalityProofs | RefusedNextFinalityProof | UnansweredFinalityProofs) {
+        return axum::http::StatusCode::NOT_FOUND.into_response();
+    }
+    upgrade.on_upgrade(move |socket| async move { drop(serve_commit_feed(&server, socket).await) })
+}
+
+async fn serve_commit_feed(server: &Server, mut socket: WebSocket) -> Result<(), axum::Error> {
+    const POLL_INTERVAL: Duration = Duration::from_millis(10);
+    let mut next_height = server.lock_chain().get_finalized_height().0.saturating_sub(3);
+    let mut delayed_headers = VecDeque::new();
+    while !matches!(server.get_fault(), Fault::Silent | Fault::Hung | Fault::Unavailable) {
+        server.wait_for_resumption().await;
+        let (now, delay) = (tokio::time::Instant::now(), *server.delay.lock());
+        {
+            let state = server.lock_chain();
+            for height in next_height..=state.get_finalized_height().0 {
+                delayed_headers.push_back((now + delay, state.blocks.get_header(Height(height)).clone()));
+                next_height = height + 1;
+            }
+        }
+        while let Some((_, header)) = delayed_headers.pop_front_if(|(due_time, _)| *due_time <= now) {
+            socket.send(Message::binary(encode(&CommitFeedMessage::Committed(header.into())))).await?;
+        }
+        socket.send(Message::binary(encode(&CommitFeedMessage::Heartbeat))).await?;
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    std::future::pending().await
 }
 
 async fn accept_subscription(

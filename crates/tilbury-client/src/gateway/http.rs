@@ -1,6 +1,7 @@
 //! HTTP and WebSocket requests to one gateway.
 
 use std::fmt;
+use std::sync::Weak;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -11,9 +12,9 @@ use reqwest::header::{self, HeaderMap, HeaderName};
 use reqwest::{Client, Method, Request, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tilbury_api::{
-    ApiError, BINARY_MEDIA_TYPE, CHAIN_ID_HEADER, DELIVERY_DELAY_HEADER, ErrorCode, MAX_RESPONSE_BODY_SIZE,
-    MULTIPROOF_PREFERENCE, PENDING_RECEIPTS_PREFERENCE, REACHABLE_PREFERENCE, RETRY_DELAY_HEADER, ReceiptPage,
-    ReceiptStream, RetentionScope, Status, paths,
+    ApiError, BINARY_MEDIA_TYPE, CHAIN_ID_HEADER, DELIVERY_DELAY_HEADER, ErrorCode, FAILURE_DOMAIN_HEADER,
+    FailureDomain, MAX_RESPONSE_BODY_SIZE, MULTIPROOF_PREFERENCE, PENDING_RECEIPTS_PREFERENCE, REACHABLE_PREFERENCE,
+    RETRY_DELAY_HEADER, ReceiptPage, ReceiptStream, RetentionScope, Status, paths,
 };
 use tilbury_light::MAX_PAGE_SIZE;
 use tilbury_types::{ChainId, Height, Term, decode, encode};
@@ -25,6 +26,7 @@ use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 
 use super::backends::PrunedPositions;
+use super::commit_feed::CommitFeed;
 use super::remote_clock::RemoteClock;
 use super::throttle::Throttle;
 use crate::GatewayError;
@@ -104,6 +106,9 @@ pub struct Gateway {
     throttle: Throttle,
     pub(super) pruned_positions: PrunedPositions,
     pub(super) clock: RemoteClock,
+    /// What its latest successful answer has stated. A proxy's error page states nothing.
+    pub(super) failure_domain: Mutex<Option<FailureDomain>>,
+    pub(super) commit_feed: Mutex<Weak<CommitFeed>>,
     /// The duration of the latest comparison of a block with this gateway's chain.
     pub(crate) comparison_time: Mutex<Duration>,
     /// Held by the comparison that measures a slow gateway again.
@@ -143,6 +148,8 @@ impl Gateway {
             throttle: Throttle::default(),
             pruned_positions: PrunedPositions::default(),
             clock: RemoteClock::default(),
+            failure_domain: Mutex::default(),
+            commit_feed: Mutex::default(),
             comparison_time: Mutex::default(),
             measurement_lock: tokio::sync::Mutex::default(),
         }
@@ -169,12 +176,8 @@ impl Gateway {
     }
 
     /// Returns the shortest time in which the gateway has accepted a WebSocket.
-    pub(super) fn get_handshake_time(&self) -> Option<Duration> {
+    pub(crate) fn get_handshake_time(&self) -> Option<Duration> {
         read_min_time(&self.min_handshake_time_us)
-    }
-
-    pub(super) fn record_handshake_time(&self, handshake_time: Duration) {
-        record_min_time(&self.min_handshake_time_us, handshake_time);
     }
 
     /// Makes later requests use new connections, which a load balancer can route to another server.
@@ -353,7 +356,7 @@ impl Gateway {
         }
         check_handshake(&response, &key)?;
         check_chain_id(parse_header(&response, CHAIN_ID_HEADER), chain_id)?;
-        self.record_handshake_time(start_time.elapsed());
+        record_min_time(&self.min_handshake_time_us, start_time.elapsed());
         let config = (WebSocketConfig::default().read_buffer_size(limits.buffer_size).write_buffer_size(0))
             .max_write_buffer_size(limits.buffer_size)
             .max_message_size(Some(limits.max_message_size))
@@ -422,6 +425,9 @@ impl Gateway {
             let response = self.execute_request(&client, request.try_clone().expect("no body is a stream")).await?;
             let location = response.headers().get(header::LOCATION).filter(|_| response.status().is_redirection());
             let Some(url) = location.and_then(|value| request.url().join(value.to_str().ok()?).ok()) else {
+                if response.status().is_success() || response.status() == StatusCode::SWITCHING_PROTOCOLS {
+                    *self.failure_domain.lock() = parse_header(&response, FAILURE_DOMAIN_HEADER);
+                }
                 return Ok(response);
             };
             if url.origin() != request.url().origin() {

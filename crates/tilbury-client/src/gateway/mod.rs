@@ -1,8 +1,10 @@
 //! Access to gateways, and the choice between them. Nothing that this module returns is verified.
 
 mod backends;
+mod commit_feed;
 #[cfg(feature = "simulated-delay")]
 mod delay;
+mod domains;
 mod fan_out;
 mod http;
 mod http_client;
@@ -16,9 +18,12 @@ mod silence;
 mod staleness;
 mod throttle;
 pub(crate) mod tls;
+mod witnesses;
 
 pub(crate) use backends::Retained;
 pub use backends::{CONCURRENT_SAMPLE_COUNT, SAMPLE_COUNT};
+pub(crate) use commit_feed::CommitFeed;
+pub(crate) use domains::DomainOverlap;
 pub use fan_out::GatewayAnswers;
 pub use http::{Gateway, limit_response_time};
 pub(crate) use http::{SocketLimits, WebSocket, encode_submission};
@@ -30,3 +35,4 @@ pub use selector::create_backoff;
 pub(crate) use silence::limit_silence;
 pub use staleness::check_age;
 pub(crate) use staleness::is_ahead;
+pub(crate) use witnesses::FeedVerdict;

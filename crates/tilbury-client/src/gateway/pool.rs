@@ -2,19 +2,18 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+#[cfg(feature = "simulated-delay")]
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use reqwest::Url;
 use rustls::pki_types::CertificateDer;
 use tilbury_light::VerifiedHeader;
+use tokio::time::Instant;
 
 use super::http::{Gateway, LinkConfig};
 use super::tls;
 use crate::GatewayConfigError;
-
-/// Gateways whose handshake times differ by less are assumed to share a region, and thus its failures.
-const REGION_HANDSHAKE_TOLERANCE: Duration = Duration::from_millis(20);
 
 /// An ordered, non-empty list of gateways. Clones share their HTTP connections and their knowledge of which gateways
 /// have failed, so every part of a client avoids a gateway that one part saw fail.
@@ -22,6 +21,8 @@ const REGION_HANDSHAKE_TOLERANCE: Duration = Duration::from_millis(20);
 pub struct GatewayPool {
     gateways: Arc<[Arc<Gateway>]>,
     availability: Arc<[AtomicBool]>,
+    /// For each gateway, the time until which it counts as late.
+    pub(super) late_until_times: Arc<[Mutex<Option<Instant>>]>,
     /// The block of the latest query result that was compared with the other gateways' chains.
     pub(crate) compared_block: Arc<Mutex<Option<VerifiedHeader>>>,
 }
@@ -95,7 +96,8 @@ impl GatewayPool {
 
     pub(crate) fn from_gateways(gateways: Arc<[Arc<Gateway>]>) -> Self {
         let availability = gateways.iter().map(|_| AtomicBool::new(true)).collect();
-        Self { gateways, availability, compared_block: Arc::default() }
+        let late_until_times = gateways.iter().map(|_| Mutex::default()).collect();
+        Self { gateways, availability, late_until_times, compared_block: Arc::default() }
     }
 
     /// Returns a pool for another client in this process. It shares the connections, but no knowledge of failures.
@@ -163,23 +165,6 @@ impl GatewayPool {
         self.availability[index].load(Ordering::Relaxed)
     }
 
-    /// Returns the gateway for a connection beside one at `used_index`: the preferred one, or else the nearest available
-    /// one, in another region if there is one. A gateway of unknown distance comes first, so successive connections
-    /// measure each.
-    pub(crate) fn find_other_index(&self, preferred_index: usize, used_index: usize) -> usize {
-        let indices = (0..self.gateways.len()).map(|offset| (preferred_index + offset) % self.gateways.len());
-        let used_time = self.get_gateway(used_index).get_handshake_time();
-        let get_rank = |index: &usize| {
-            let (is_preferred, is_available) =
-                (*index == preferred_index % self.gateways.len(), self.is_available(*index));
-            let handshake_time = self.gateways[*index].get_handshake_time();
-            let is_in_same_region = (handshake_time.zip(used_time))
-                .is_some_and(|(time, used_time)| time.abs_diff(used_time) < REGION_HANDSHAKE_TOLERANCE);
-            (*index == used_index, !is_preferred, !is_available, is_in_same_region, handshake_time)
-        };
-        indices.min_by_key(get_rank).expect("a pool has a gateway")
-    }
-
     /// Records whether the gateway at `index` is available, and returns the previous value. A gateway that becomes
     /// unavailable gets its next request on a new connection.
     pub(crate) fn set_available(&self, index: usize, is_available: bool) -> bool {
@@ -213,30 +198,4 @@ fn parse_urls(urls: impl IntoIterator<Item: AsRef<str>>) -> Result<Vec<Url>, Gat
     let urls = (1..).zip(urls).map(|(position, url)| parse_url((position, url.as_ref())));
     let urls = urls.collect::<Result<Vec<_>, _>>()?;
     if urls.is_empty() { Err(GatewayConfigError::NoGateways) } else { Ok(urls) }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn build_pool(handshake_times_ms: &[u64]) -> GatewayPool {
-        let urls = (0..handshake_times_ms.len()).map(|index| format!("http://gateway-{index}.invalid"));
-        let pool = GatewayPool::without_proxy(urls).unwrap();
-        for (gateway, time_ms) in pool.get_gateways().iter().zip(handshake_times_ms) {
-            gateway.record_handshake_time(Duration::from_millis(*time_ms));
-        }
-        pool
-    }
-
-    #[test]
-    fn second_connection_uses_the_nearest_gateway_of_another_region() {
-        assert_eq!(build_pool(&[60, 64, 390, 210, 212]).find_other_index(0, 0), 3);
-    }
-
-    #[test]
-    fn second_connection_stays_in_the_region_if_no_other_gateway_is_available() {
-        let pool = build_pool(&[60, 66, 64, 210]);
-        pool.set_available(3, false);
-        assert_eq!(pool.find_other_index(0, 0), 2);
-    }
 }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::checkpoint::{fetch_initial_states, fetch_trusted_state};
 use super::{QueryClient, QueryConfig};
 use crate::error::Failure;
-use crate::gateway::{create_backoff, is_ahead};
+use crate::gateway::{FeedVerdict, create_backoff, is_ahead};
 use crate::timeouts::{
     BLOCK_POLL_INTERVAL, COMPARISON_TIMEOUT, COMPARISON_WARNING_INTERVAL, MAX_COMPARISON_RETRY_DELAY,
     MIN_COMPARISON_RETRY_DELAY,
@@ -25,6 +25,8 @@ pub const MAX_CROSS_CHECK_COUNT: usize = 32;
 /// Why a gateway has not confirmed a block.
 enum ComparisonError {
     Unproven(GatewayError),
+    /// Its commit feed shows that it is behind on the same chain, or is down. So it has not been asked.
+    Late,
     /// It has proven a conflict, which has frozen this copy of the state.
     Conflict(Box<LightClient>, VerifyError),
 }
@@ -33,6 +35,17 @@ impl From<GatewayError> for ComparisonError {
     fn from(error: GatewayError) -> Self {
         Self::Unproven(error)
     }
+}
+
+/// The purpose of one round of comparisons.
+#[derive(Clone, Copy)]
+enum Round {
+    /// Each gateway gets one request, whatever its feed shows.
+    Request,
+    /// Nothing waits for the result.
+    Periodic,
+    /// The caller acts on the result.
+    Confirmation,
 }
 
 type ComparisonResult<T> = Result<T, ComparisonError>;
@@ -44,38 +57,58 @@ impl QueryClient {
     /// Returns [`ClientError::Unusable`], with the state frozen, if a gateway proves another block.
     pub async fn cross_check_gateways(&mut self) -> Result<Vec<(String, GatewayError)>, ClientError> {
         self.check_usable()?;
-        self.cross_check_claim(&self.light_client.get_finalized_claim(), |_| true).await
+        let failures = self.run_comparisons(&self.light_client.get_finalized_claim(), |_| true, Round::Request).await?;
+        let name_gateway =
+            |(index, error): (usize, Option<_>)| Some((self.get_pool().get_gateway(index).to_string(), error?));
+        Ok(failures.into_iter().filter_map(name_gateway).collect())
     }
 
-    /// Compares `claim` with the gateways whose index `is_selected`, and returns those that could not prove a block at its
-    /// height. The first conflict freezes the state, and ends the call.
+    /// Compares `claim` with the gateways whose index `is_selected`, and returns whether all have that block. The first
+    /// conflict freezes the state, and ends the call.
     pub(crate) async fn cross_check_claim(
         &mut self,
         claim: &VerifiedClaim,
         is_selected: impl Fn(usize) -> bool,
-    ) -> Result<Vec<(String, GatewayError)>, ClientError> {
-        let failures = self.run_comparisons(claim, is_selected, false).await?.into_iter();
-        Ok(failures.map(|(index, error)| (self.get_pool().get_gateway(index).to_string(), error)).collect())
+    ) -> bool {
+        let Ok(failures) = self.run_comparisons(claim, is_selected, Round::Periodic).await else { return false };
+        for (index, error) in &failures {
+            if let Some(error) = error {
+                tracing::warn!(gateway = %self.get_pool().get_gateway(*index), %error, "cross-check failed");
+            }
+        }
+        failures.is_empty()
     }
 
-    /// Returns the index and the error of each selected gateway that has not proven the block of `claim`.
+    /// Returns the index of each selected gateway that has not confirmed the block of `claim`, and its error if it was asked.
     async fn run_comparisons(
         &mut self,
         claim: &VerifiedClaim,
         is_selected: impl Fn(usize) -> bool,
-        is_confirmation: bool,
-    ) -> Result<Vec<(usize, GatewayError)>, ClientError> {
+        round: Round,
+    ) -> Result<Vec<(usize, Option<GatewayError>)>, ClientError> {
         let (client, mut failures) = (&self.create_comparison(), Vec::new());
-        let mut comparisons = client.pool.query_gateways(is_selected, |_, gateway| async move {
-            match is_confirmation {
-                true => client.confirm_at_gateway(gateway, claim).await,
-                false => client.compare_gateway(gateway, claim).await,
+        let mut comparisons = client.pool.query_gateways(is_selected, |index, gateway| async move {
+            let verdict = match round {
+                Round::Request => FeedVerdict::Unknown,
+                _ => client.consult_feed(index, claim).await,
+            };
+            match (verdict, round) {
+                (FeedVerdict::Confirmed, _) => {
+                    // It is timely again, so it must be asked if its feed ever shows another chain.
+                    *gateway.comparison_time.lock() = Duration::ZERO;
+                    Ok(())
+                }
+                (FeedVerdict::Behind(_), Round::Periodic | Round::Confirmation) => Err(ComparisonError::Late),
+                // A cross-check gives a gateway more time than the probe of its feed does.
+                (_, Round::Confirmation) => client.confirm_at_gateway(gateway, claim).await,
+                _ => client.compare_gateway(gateway, claim).await,
             }
         });
         while let Some((index, result)) = comparisons.next().await {
             match result {
                 Ok(()) => {}
-                Err(ComparisonError::Unproven(error)) => failures.push((index, error)),
+                Err(ComparisonError::Unproven(error)) => failures.push((index, Some(error))),
+                Err(ComparisonError::Late) => failures.push((index, None)),
                 Err(ComparisonError::Conflict(frozen_client, error)) => {
                     self.adopt_light_client(&frozen_client)?;
                     return Err(ClientError::Unusable(error));
@@ -98,7 +131,7 @@ impl QueryClient {
     ) -> LightClient {
         let (pool, mut delays) =
             (self.get_pool().clone(), create_backoff(MIN_COMPARISON_RETRY_DELAY, MAX_COMPARISON_RETRY_DELAY));
-        let mut result = self.run_comparisons(&claim, |index| Some(index) != source_index, true).await;
+        let mut result = self.run_comparisons(&claim, |index| Some(index) != source_index, Round::Confirmation).await;
         let mut next_warning_time = Instant::now() + MAX_COMPARISON_RETRY_DELAY;
         while let Ok(failures) = result
             && let Some((index, error)) = failures.first()
@@ -106,12 +139,16 @@ impl QueryClient {
         {
             if Instant::now() >= next_warning_time {
                 let (gateway, height) = (pool.get_gateway(*index), claim.get_header().height);
-                tracing::warn!(%gateway, %error, %height, "waiting until {min_gateway_count} gateways prove this block");
+                let error = error.as_ref().map(tracing::field::display);
+                tracing::warn!(%gateway, error, %height, "waiting until {min_gateway_count} gateways prove this block");
                 next_warning_time = Instant::now() + COMPARISON_WARNING_INTERVAL;
             }
-            sleep(delays.next().unwrap_or_default()).await;
+            // A gateway that was skipped as late is needed after all, and has had no request yet.
+            if failures.iter().all(|(_, error)| error.is_some()) {
+                sleep(delays.next().unwrap_or_default()).await;
+            }
             let has_failed = |index| failures.iter().any(|(failed_index, _)| *failed_index == index);
-            result = self.run_comparisons(&claim, has_failed, false).await;
+            result = self.run_comparisons(&claim, has_failed, Round::Request).await;
         }
         self.light_client
     }
@@ -165,8 +202,8 @@ impl QueryClient {
         }
     }
 
-    /// As [`Self::confirm_claim`], but it needs no second gateway, and ends after `limit`. It skips each gateway whose latest
-    /// comparison has exceeded that.
+    /// As [`Self::confirm_claim`], but it needs no second gateway, and ends after `limit`. It asks only the gateways whose
+    /// commit feed leaves the question open, and of those none whose latest comparison has exceeded `limit`.
     pub(crate) async fn compare_responsive_gateways(
         self,
         claim: VerifiedClaim,
@@ -175,9 +212,17 @@ impl QueryClient {
     ) -> LightClient {
         let (client, claim) = (&Comparison { finality_timeout: Duration::ZERO, ..self.create_comparison() }, &claim);
         let get_comparison_time = |index| &client.pool.get_gateway(index).comparison_time;
+        let compare_gateway = async |index, gateway| {
+            if client.consult_feed(index, claim).await != FeedVerdict::Unknown
+                || *get_comparison_time(index).lock() >= limit
+            {
+                return Ok(());
+            }
+            client.compare_gateway(gateway, claim).await
+        };
         let mut comparisons = client.pool.query_gateways(
-            |index| Some(index) != source_index && *get_comparison_time(index).lock() < limit,
-            |_, gateway| timeout(limit, client.compare_gateway(gateway, claim)),
+            |index| Some(index) != source_index,
+            |index, gateway| timeout(limit, compare_gateway(index, gateway)),
         );
         while let Some((index, result)) = comparisons.next().await {
             match result {
@@ -226,6 +271,10 @@ struct Comparison {
 }
 
 impl Comparison {
+    async fn consult_feed(&self, index: usize, claim: &VerifiedClaim) -> FeedVerdict {
+        self.pool.consult_feed(index, claim.get_header(), self.light_client.get_parameters()).await
+    }
+
     /// Compares `claim` with the chain of `gateway` once.
     async fn compare_gateway(&self, gateway: &Gateway, claim: &VerifiedClaim) -> ComparisonResult<()> {
         let start_time = Instant::now();

@@ -177,6 +177,12 @@ impl Shared {
         indices.filter(|index| self.is_timely(*index))
     }
 
+    /// Iterates over the timely gateways that are the least likely to share the fault of the one at `slow_index`. Another
+    /// gateway of its region shows the same delay only once it has been given transactions.
+    fn iterate_alternatives(&self, slow_index: usize) -> impl Iterator<Item = usize> {
+        self.pool.select_independent_indices(slow_index, self.iterate_timely_indices(slow_index))
+    }
+
     /// Queues the new `submission` of the slow gateway at `slow_index`.
     pub(super) fn hedge_submission(&self, slow_index: usize, mut submission: Submission) {
         if self.pending_count.load(Ordering::Relaxed) > MAX_DUPLICATING_PENDING_COUNT {
@@ -189,14 +195,14 @@ impl Shared {
     /// Queues the unsent `submission` for a random timely gateway instead of the one at `slow_index`, if there is one.
     /// The nearest one alone might not carry two gateways' load.
     pub(super) fn divert_submission(&self, slow_index: usize, submission: Submission) {
-        let index = self.iterate_timely_indices(slow_index).choose(&mut rand::rng());
+        let index = self.iterate_alternatives(slow_index).choose(&mut rand::rng());
         self.enqueue_submission(index.unwrap_or(slow_index), submission);
     }
 
     /// Copies `submissions` of the gateway at `slow_index` to the nearest timely gateway, if there is one.
     fn send_copies<'a>(&self, slow_index: usize, submissions: impl IntoIterator<Item = &'a mut Submission>) {
         let get_round_trip = |index: &usize| self.routes[*index].gateway.get_round_trip().unwrap_or(DEFAULT_ROUND_TRIP);
-        if let Some(index) = self.iterate_timely_indices(slow_index).min_by_key(get_round_trip) {
+        if let Some(index) = self.iterate_alternatives(slow_index).min_by_key(get_round_trip) {
             self.enqueue_copies(index, submissions);
         }
     }

@@ -41,9 +41,14 @@ impl Failback {
         self.return_time = Some(Instant::now());
     }
 
+    /// Returns the time for which the client stays away after the latest failure, before jitter.
+    pub(super) fn get_delay(&self) -> Duration {
+        self.initial_delay.max(FAILBACK_DELAY * (1 << self.doubling_count))
+    }
+
     /// Resolves once the delay has passed and `preferred` claims to be caught up.
     pub(super) fn wait_for_gateway(&self, preferred: Arc<Gateway>) -> impl Future<Output = ()> + use<> {
-        let delay = self.initial_delay.max(FAILBACK_DELAY * (1 << self.doubling_count));
+        let delay = self.get_delay();
         async move {
             loop {
                 // The random factor spreads the reconnections of many clients.

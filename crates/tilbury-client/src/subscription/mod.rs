@@ -10,6 +10,8 @@
 //! seconds. The *standing* source costs almost no traffic. While a receipt is expected both are open, at different
 //! gateways, and the first proof to arrive counts; otherwise only the standing one is (`journal/second-subscription.md`).
 //!
+//! Meanwhile it follows each gateway's commit feed, which shows a fork or a late gateway without a request.
+//!
 //! All work in progress is a field of the subscription, not of a caller's future, so cancelling a call cancels nothing.
 
 mod audit;
@@ -22,12 +24,14 @@ mod failback;
 mod fork_check;
 mod multiplexed;
 mod pending_receipts;
+mod placement;
 mod polling;
 mod session;
 mod source;
 mod stall;
 mod websocket;
 
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -39,11 +43,12 @@ pub use event::{Event, EventKind};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 pub use multiplexed::{MultiplexedConfig, MultiplexedEvent, MultiplexedSubscription, StreamReceipts};
+use placement::Placement;
 use source::Source;
 use tilbury_api::ReceiptStream;
 use tilbury_light::{LightClient, Settings};
 
-use crate::gateway::{GatewayPool, is_ahead};
+use crate::gateway::{CommitFeed, GatewayPool, is_ahead};
 use crate::query::QueryClient;
 use crate::{ClientError, get_unix_time_ms};
 
@@ -55,6 +60,9 @@ pub struct Subscription {
     config: SubscriptionConfig,
     active: Option<Box<Source>>,
     standing: Option<Box<Source>>,
+    placement: Placement,
+    /// They are open while the active source is, if receipts are compared or the source can move.
+    commit_feeds: Vec<Arc<CommitFeed>>,
     /// The gateway of the latest event that was not a failure.
     gateway_index: usize,
     /// Yields a copy of the light client, which another gateway's proof can have frozen, and whether all confirmed it.
@@ -90,7 +98,9 @@ impl Subscription {
         };
         let confirmations = rule.filter(|_| pool.get_gateways().len() > 1).map(ConfirmationQueue::new);
         let mut subscription = Self {
+            placement: Placement::new(pool.clone(), *cursor.light_client.get_parameters(), config.gateway_index),
             cursor,
+            commit_feeds: Vec::new(),
             pool,
             config,
             active: None,
@@ -143,15 +153,24 @@ impl Subscription {
         self.standing.iter_mut().for_each(|standing| standing.set_expecting(is_expecting));
         if !is_expecting && self.standing.is_some() {
             self.active = None;
+            self.commit_feeds.clear();
         } else if self.active.is_none() {
-            let gateway_index = match &self.standing {
-                Some(standing) => self.pool.find_other_index(self.config.gateway_index, standing.get_gateway_index()),
-                None => self.config.gateway_index,
-            };
-            let config = SubscriptionConfig { gateway_index, ..self.config };
-            let active = self.active.insert(Source::new(self.pool.clone(), &self.cursor, config).into());
-            self.standing.iter().for_each(|standing| active.avoid_gateway(standing.get_gateway_index()));
+            match &self.standing {
+                Some(standing) => {
+                    let gateway_index = self.placement.choose_gateway(standing.get_gateway_index());
+                    self.move_active_source(gateway_index);
+                }
+                None => self.active = Some(Source::new(self.pool.clone(), &self.cursor, self.config).into()),
+            }
         }
+    }
+
+    /// Replaces the active source with one at `gateway_index`. The standing source delivers receipts meanwhile.
+    fn move_active_source(&mut self, gateway_index: usize) {
+        let config = SubscriptionConfig { gateway_index, ..self.config };
+        let active = self.active.insert(Source::new(self.pool.clone(), &self.cursor, config).into());
+        active.select_preferred_gateway();
+        self.standing.iter().for_each(|standing| active.avoid_gateway(standing.get_gateway_index()));
     }
 
     /// Makes each open connection send an audit within `delay`. Every new connection starts with one anyway.
@@ -177,8 +196,9 @@ impl Subscription {
     /// evidence. Gateway failures are events, not errors.
     pub async fn receive_event(&mut self) -> Result<Event, ClientError> {
         let event = std::future::poll_fn(|context| self.poll_event(context)).await?;
-        if !matches!(event.kind, EventKind::Disconnected(_)) {
-            self.gateway_index = event.gateway_index;
+        match &event.kind {
+            EventKind::Disconnected(error) => self.placement.record_failure(event.gateway_index, error),
+            _ => self.gateway_index = event.gateway_index,
         }
         if self.cross_check.is_none() {
             self.start_cross_check(&event);
@@ -207,9 +227,8 @@ impl Subscription {
             let compare_gateways = async move {
                 let is_selected = |index| if index == source_index { is_behind } else { is_periodic };
                 let claim = client.get_light_client().get_finalized_claim();
-                let failures = client.cross_check_claim(&claim, is_selected).await.unwrap_or_default();
-                failures.iter().for_each(|(gateway, error)| tracing::warn!(%gateway, %error, "cross-check failed"));
-                (client.get_light_client().clone(), is_periodic && failures.is_empty())
+                let is_confirmed = client.cross_check_claim(&claim, is_selected).await;
+                (client.get_light_client().clone(), is_periodic && is_confirmed)
             };
             self.cross_check = Some(compare_gateways.boxed());
         }
@@ -247,8 +266,23 @@ impl Subscription {
         }
     }
 
+    /// Keeps the commit feeds open while a receipt is expected, and moves the active source if they call for it.
+    fn follow_gateways(&mut self, context: &mut Context<'_>) {
+        let Some(active) = self.active.as_ref().filter(|_| self.pool.get_gateways().len() > 1) else { return };
+        if self.commit_feeds.is_empty() && (self.confirmations.is_some() || self.standing.is_some()) {
+            self.commit_feeds = self.pool.open_commit_feeds(*self.cursor.light_client.get_chain_id());
+        }
+        let Some(standing) = &self.standing else { return };
+        let (mut active_index, standing_index) = (active.get_gateway_index(), standing.get_gateway_index());
+        while let Poll::Ready(index) = self.placement.poll_better_gateway(context, active_index, standing_index) {
+            self.move_active_source(index);
+            active_index = index;
+        }
+    }
+
     /// Polls for the next event of either source, and whether that is the active one.
     fn poll_sources(&mut self, context: &mut Context<'_>) -> Poll<Result<(Event, bool), ClientError>> {
+        self.follow_gateways(context);
         if let Some(active) = &mut self.active
             && let Poll::Ready(result) = poll_source(active, context, &mut self.cursor)
         {

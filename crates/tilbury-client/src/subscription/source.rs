@@ -80,12 +80,14 @@ impl Source {
         [self.selector.get_gateway_index(), self.selector.get_preferred_index()].contains(&index)
     }
 
+    /// Makes the first attempt at the preferred gateway, even if that is marked unavailable since an outage long ago.
+    pub(super) fn select_preferred_gateway(&mut self) {
+        self.selector.select_gateway(self.selector.get_preferred_index());
+    }
+
+    /// Makes the gateway at `index` the last resort of a failover.
     pub(super) fn avoid_gateway(&mut self, index: usize) {
         self.selector.avoid_gateway(index);
-        if matches!(self.state, State::Disconnected) && self.selector.get_gateway_index() == index {
-            // The other gateways can be marked unavailable since an outage long ago, and trying one delays nothing.
-            self.selector.select_gateway(self.selector.get_preferred_index());
-        }
     }
 
     /// Makes a connection that polls do so at the highest rate, however rare its heartbeats are.

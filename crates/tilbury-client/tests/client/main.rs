@@ -3,6 +3,7 @@
 
 mod catch_up;
 mod checkpoints;
+mod commit_feeds;
 mod cross_check;
 mod denials;
 mod failover;
@@ -11,6 +12,7 @@ mod hedging;
 mod load_balancers;
 mod multiplexing;
 mod payment_request;
+mod placement;
 mod present_state;
 mod query_model;
 mod reconnection;

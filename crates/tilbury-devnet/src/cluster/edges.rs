@@ -30,7 +30,7 @@ impl Cluster {
         let [listen_address, metrics_address] =
             [edge.api_port, edge.metrics_port].map(|port| format!("{}:{port}", select_listen_ip(&edge.host)));
         // All clients of a benchmark share a few IP addresses.
-        let config = toml::toml! {
+        let mut config = toml::toml! {
             genesis_file = genesis_file
             gateways = gateways
             listen_address = listen_address
@@ -39,6 +39,7 @@ impl Cluster {
             max_requests_per_second = 1_000_000
             simulated_delays_us = delays_us
         };
+        self.insert_failure_domain(edge.name, &mut config);
         write_file(&self.get_config_file(edge.name), toml::to_string(&config)?.as_bytes())
     }
 

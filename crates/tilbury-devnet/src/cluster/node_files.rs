@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use tilbury_api::FailureDomain;
 use tilbury_keys::SecretKey;
 use tilbury_ledger::fixture::{derive_network_key, derive_vote_key};
 use tilbury_ledger::write_allocations;
@@ -124,7 +125,7 @@ impl Cluster {
                 ..StorageSection::default()
             },
             sync: Default::default(),
-            gateway: (!is_validator).then(|| self.build_gateway_section((listen_ip, node.api_port).into())),
+            gateway: (!is_validator).then(|| self.build_gateway_section(node.name, (listen_ip, node.api_port).into())),
             testing: Some(TestingSection {
                 trace_file: self.is_traced.then(|| self.get_trace_file(node.name)),
                 conditions,
@@ -133,17 +134,27 @@ impl Cluster {
         write_file(&self.get_config_file(node.name), toml::to_string(&self.restrict_access(config)?)?.as_bytes())
     }
 
-    fn build_gateway_section(&self, listen_address: SocketAddr) -> toml::Table {
+    fn build_gateway_section(&self, name: ProcessName, listen_address: SocketAddr) -> toml::Table {
         let listen_address = listen_address.to_string();
         let max_receipt_bytes = self.plan.max_block_log_bytes.max(MIN_RECEIPT_RETENTION_BYTES) as i64;
         let segment_bytes = max_receipt_bytes / 16;
         // All clients of a benchmark share a few IP addresses.
-        toml::toml! {
+        let mut section = toml::toml! {
             listen_address = listen_address
             access = "open"
             max_receipt_bytes = max_receipt_bytes
             segment_bytes = segment_bytes
             max_requests_per_second = 1_000_000
+        };
+        self.insert_failure_domain(name, &mut section);
+        section
+    }
+
+    /// Makes the server `name` state its region. Another `--node-executable` can be a release that refuses the key.
+    pub(super) fn insert_failure_domain(&self, name: ProcessName, config: &mut toml::Table) {
+        let domain = self.plan.regions.get_name(name.get_index()).parse::<FailureDomain>();
+        if let (Ok(domain), None) = (domain, &self.plan.options.node_executable) {
+            config.insert("failure_domain".into(), domain.to_string().into());
         }
     }
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tilbury_api::FailureDomain;
 use tilbury_types::Address;
 
 use crate::access::TokenVerifier;
@@ -32,6 +33,8 @@ pub struct EdgeConfig {
     pub access: Option<AccessConfig>,
     /// See [`GatewayConfig::tls`].
     pub tls: Option<TlsConfig>,
+    /// See [`GatewayConfig::failure_domain`].
+    pub failure_domain: Option<FailureDomain>,
     /// See [`GatewayConfig::max_connections`].
     pub max_connections: NonZeroUsize,
     /// See [`GatewayConfig::max_requests_per_second`].
@@ -57,6 +60,7 @@ impl Default for EdgeConfig {
             listen_address: gateway.listen_address,
             access: None,
             tls: None,
+            failure_domain: None,
             // 250,000 terminals, and those of a failed edge.
             max_connections: const { NonZeroUsize::new(524_288).unwrap() },
             max_requests_per_second: gateway.max_requests_per_second,
@@ -72,6 +76,7 @@ impl EdgeConfig {
             listen_address: self.listen_address,
             tokens: TokenVerifier::load(self.access.as_ref(), self.listen_address)?,
             tls: self.tls.as_ref().map(TlsConfig::open_files).transpose()?.map(Arc::new),
+            failure_domain: self.failure_domain.clone(),
             max_connections: self.max_connections,
             max_requests_per_second: self.max_requests_per_second,
             max_buffered_bytes: self.max_buffered_bytes,

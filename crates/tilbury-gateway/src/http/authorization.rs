@@ -59,6 +59,7 @@ fn is_for_any_token(path: &str) -> bool {
         | paths::ANCESTRY_PROOF
         | paths::HANDOFF_PROOF
         | paths::CATCH_UP
+        | paths::COMMIT_FEED
         | paths::CHECKPOINT
         | paths::EVIDENCE => true,
         // These answer with a height and a result code at most.

@@ -68,7 +68,8 @@ pub(crate) fn start_server(
         let tips = service.tips.clone();
         tokio::spawn(async move { tokens.signers.follow_blocks(&tips).await });
     }
-    tokio::spawn(accept_connections(listener, config.tls.clone(), service));
+    let router = build_router(service.clone(), config.failure_domain.as_ref());
+    tokio::spawn(accept_connections(listener, config.tls.clone(), service, router));
     Ok(bound_address)
 }
 
@@ -88,8 +89,7 @@ async fn watch_files<T: Send + Sync + 'static>(files: Option<Arc<WatchedFiles<T>
     }
 }
 
-async fn accept_connections(listener: TcpListener, tls: Tls, service: Arc<ApiService>) {
-    let router = build_router(service.clone());
+async fn accept_connections(listener: TcpListener, tls: Tls, service: Arc<ApiService>, router: Router) {
     let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSAL_COUNT));
     let idle_connections = Arc::new(IdleConnections::default());
     for number in 0.. {

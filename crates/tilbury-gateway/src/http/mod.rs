@@ -4,6 +4,7 @@ mod admission;
 mod authorization;
 mod block_feed;
 mod chain;
+mod commit_feed;
 mod connection;
 mod decoded_size;
 mod governance;

@@ -8,7 +8,9 @@ use tilbury_api::ApiError;
 use utoipa::OpenApi;
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
-use super::{block_feed, chain, governance, holdings, proofs, retention, submission, subscription, transactions};
+use super::{
+    block_feed, chain, commit_feed, governance, holdings, proofs, retention, submission, subscription, transactions,
+};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -27,6 +29,7 @@ use super::{block_feed, chain, governance, holdings, proofs, retention, submissi
         chain::get_account,
         chain::get_block,
         chain::get_block_contents,
+        commit_feed::open_commit_feed,
         block_feed::open_block_feed,
         block_feed::get_recent_block,
         governance::get_governance,

@@ -9,7 +9,7 @@ use axum::http::{HeaderName, HeaderValue, Method, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
-use tilbury_api::{ErrorCode, TIME_HEADER, paths};
+use tilbury_api::{ErrorCode, FAILURE_DOMAIN_HEADER, FailureDomain, TIME_HEADER, paths};
 use tilbury_client::get_unix_time_ms;
 use tower_http::cors::CorsLayer;
 use tower_http::set_header::SetResponseHeaderLayer;
@@ -18,8 +18,8 @@ use super::admission::admit_request;
 use super::authorization::authorize_request;
 use super::response::NO_STORE;
 use super::{
-    block_feed, chain, governance, holdings, openapi, proofs, retention, status_page, submission, subscription,
-    transactions,
+    block_feed, chain, commit_feed, governance, holdings, openapi, proofs, retention, status_page, submission,
+    subscription, transactions,
 };
 use crate::failure::{Failure, Result};
 use crate::service::{ApiService, SharedService};
@@ -49,6 +49,7 @@ fn build_shared_routes(service: &Arc<ApiService>) -> Router<Arc<ApiService>> {
         .route(paths::ANCESTRY_PROOF, get(proofs::get_ancestry_proof))
         .route(paths::ACCOUNT_PROOF, get(proofs::get_account_proof))
         .route(paths::ACCOUNT_PROOFS, post(proofs::prove_accounts))
+        .route(paths::COMMIT_FEED, get(commit_feed::open_commit_feed))
         .route(paths::MULTIPLEXED_SUBSCRIPTION, get(subscription::open_multiplexed_subscription))
         .route(paths::SUBSCRIPTION, get(subscription::open_subscription))
         .route_layer(middleware::from_fn_with_state(service.clone(), require_caught_up));
@@ -103,7 +104,9 @@ fn build_node_routes(service: &Arc<ApiService>) -> Router<Arc<ApiService>> {
         .merge(chain_routes)
 }
 
-pub(super) fn build_router(service: Arc<ApiService>) -> Router {
+pub(super) fn build_router(service: Arc<ApiService>, failure_domain: Option<&FailureDomain>) -> Router {
+    let domain_header =
+        failure_domain.map(|domain| HeaderValue::try_from(domain.to_string()).expect("a domain is ASCII"));
     let readiness_route = (get(chain::check_readiness).options(chain::check_readiness).fallback(refuse_method))
         .layer(SetResponseHeaderLayer::overriding(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*")));
     build_shared_routes(&service)
@@ -122,6 +125,7 @@ pub(super) fn build_router(service: Arc<ApiService>) -> Router {
         .route(paths::READINESS, readiness_route)
         .layer(SetResponseHeaderLayer::if_not_present(header::CACHE_CONTROL, NO_STORE))
         .layer(SetResponseHeaderLayer::overriding(HeaderName::from_static(TIME_HEADER), format_time_header))
+        .layer(SetResponseHeaderLayer::overriding(HeaderName::from_static(FAILURE_DOMAIN_HEADER), domain_header))
         .with_state(service)
 }
 

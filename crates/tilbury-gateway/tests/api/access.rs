@@ -160,6 +160,7 @@ async fn check_every_route(has_edge: bool) {
             | paths::ANCESTRY_PROOF
             | paths::HANDOFF_PROOF
             | paths::CATCH_UP
+            | paths::COMMIT_FEED
             | paths::EVIDENCE
             | paths::TRANSACTIONS
             | paths::SUBMISSION_STREAM

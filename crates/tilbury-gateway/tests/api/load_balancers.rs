@@ -88,6 +88,17 @@ async fn handshake_of_a_subscription_names_the_chain() {
 }
 
 #[tokio::test]
+async fn answers_and_handshakes_state_the_failure_domain() {
+    let failure_domain = Some("London".parse().unwrap());
+    let chain = ScriptedChain::start_with(GatewayConfig { failure_domain, ..GatewayConfig::default() });
+    let response = chain.build_get(paths::STATUS).send().await.unwrap();
+    assert_eq!(response.headers()[tilbury_api::FAILURE_DOMAIN_HEADER], "london");
+    let url = format!("ws://{}{}", chain.address, paths::COMMIT_FEED);
+    let (_, response) = tokio_tungstenite::connect_async(url).await.unwrap();
+    assert_eq!(response.headers()[tilbury_api::FAILURE_DOMAIN_HEADER], "london");
+}
+
+#[tokio::test]
 async fn gateway_with_a_wrong_clock_is_not_ready() {
     let chain = ScriptedChain::start();
     for (offset_ms, expected_status) in [(20_001, 503), (-20_001, 503), (20_000, 200)] {

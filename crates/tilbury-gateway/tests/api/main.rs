@@ -7,6 +7,7 @@ mod archive_forks;
 mod archive_losses;
 mod bad_input;
 mod checkpoints;
+mod commit_feed;
 mod confidentiality;
 mod edge;
 mod edge_deliveries;

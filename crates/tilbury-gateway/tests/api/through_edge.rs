@@ -2,6 +2,8 @@
 
 #![expect(clippy::duplicate_mod, reason = "each module is compiled with two definitions of `expose_chain`")]
 
+#[path = "commit_feed.rs"]
+mod commit_feed;
 #[path = "multiplexing.rs"]
 mod multiplexing;
 #[path = "multiproofs.rs"]

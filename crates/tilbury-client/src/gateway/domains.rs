@@ -1,0 +1,41 @@
+//! Which gateways are likely to fail together.
+
+use std::time::Duration;
+
+use super::GatewayPool;
+
+/// Gateways whose handshake times differ by less can be in one region.
+const REGION_HANDSHAKE_TOLERANCE: Duration = Duration::from_millis(20);
+
+/// The evidence that two gateways share a failure domain, from the weakest to the strongest.
+///
+/// A statement only adds to what the distances show. So if no gateway states a domain, or all state the same one, or
+/// each states another, the distances alone order them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct DomainOverlap {
+    has_same_statement: bool,
+    has_same_distance: bool,
+}
+
+impl GatewayPool {
+    /// Returns the evidence that the gateways at `index` and `other_index` fail together.
+    pub(crate) fn compare_domains(&self, index: usize, other_index: usize) -> DomainOverlap {
+        let (gateway, other) = (self.get_gateway(index), self.get_gateway(other_index));
+        let domain = gateway.failure_domain.lock().clone();
+        let handshake_times = gateway.get_handshake_time().zip(other.get_handshake_time());
+        DomainOverlap {
+            has_same_statement: domain.is_some() && domain == *other.failure_domain.lock(),
+            has_same_distance: handshake_times
+                .is_some_and(|(time, other_time)| time.abs_diff(other_time) < REGION_HANDSHAKE_TOLERANCE),
+        }
+    }
+
+    /// Returns those of `indices` that are the least likely to fail together with the gateway at `failing_index`.
+    pub(crate) fn select_independent_indices(
+        &self,
+        failing_index: usize,
+        indices: impl Iterator<Item = usize>,
+    ) -> impl Iterator<Item = usize> {
+        itertools::Itertools::min_set_by_key(indices, |index| self.compare_domains(*index, failing_index)).into_iter()
+    }
+}
