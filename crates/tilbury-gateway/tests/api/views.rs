@@ -103,7 +103,7 @@ async fn openapi_document_has_only_served_paths_and_defined_schemas() {
     collect_references(&document, &mut references);
     references.iter().for_each(|reference| assert!(document.pointer(&reference[1..]).is_some(), "{reference}"));
     let documented_paths = document["paths"].as_object().unwrap();
-    assert_eq!(documented_paths.len(), 37);
+    assert_eq!(documented_paths.len(), 38);
     for (path, item) in documented_paths {
         let path = paths::fill_path(path, TransactionId::ZERO);
         let request = if item.get("post").is_some() { chain.build_post(&path, "") } else { chain.build_get(&path) };
