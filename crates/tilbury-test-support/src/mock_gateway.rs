@@ -558,9 +558,9 @@ async fn serve_commit_feed(server: &Server, mut socket: WebSocket) -> Result<(),
         let (now, delay) = (tokio::time::Instant::now(), *server.delay.lock());
         {
             let state = server.lock_chain();
-            for height in next_height..=state.get_finalized_height().0 {
-                delayed_headers.push_back((now + delay, state.blocks.get_header(Height(height)).clone()));
-                next_height = height + 1;
+            while next_height <= state.get_finalized_height().0 {
+                delayed_headers.push_back((now + delay, state.blocks.get_header(Height(next_height)).clone()));
+                next_height += 1;
             }
         }
         while let Some((_, header)) = delayed_headers.pop_front_if(|(due_time, _)| *due_time <= now) {
