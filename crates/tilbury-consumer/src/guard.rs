@@ -48,6 +48,8 @@ pub(crate) enum Guard {
     TimeLowerBound,
     /// The stored offset of the local clock follows its steps.
     ClockStep,
+    /// A stored offset shortens no invoice on another clock than the one for which it was measured.
+    ClockOrigin,
     /// Pruning keeps the records that a webhook has yet to deliver.
     UndeliveredRecord,
     /// The capture of a hold settles no invoice.

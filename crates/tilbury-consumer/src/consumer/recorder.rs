@@ -22,7 +22,9 @@ use crate::payment::{
     report_foreign_payments,
 };
 use crate::sqlite::begin_write;
-use crate::tables::audit_record::{read_audit_record, read_pending_request, write_audit_record};
+use crate::tables::audit_record::{
+    read_audit_record, read_pending_request, read_record_for_local_clock, write_audit_record,
+};
 use crate::tables::checksum::add_to_checksum;
 use crate::tables::consumer_row::{check_role, read_ownership, read_pending_first_sequence, write_ownership};
 use crate::tables::ranges::{self, MISSING, Range, intersect_ranges};
@@ -58,7 +60,7 @@ impl<H: PaymentHandler> Recorder<H> {
     pub(super) fn new(database: ConsumerDatabase, handler: H) -> Result<Self, StorageError> {
         check_role::<H>(&database.connection)?;
         let slot_duration_ms = database.load_light_client()?.get_parameters().slot_duration_ms;
-        let clock_offset_ms = read_audit_record(&database.connection)?.clock_offset_ms;
+        let clock_offset_ms = read_record_for_local_clock(&database.connection)?.clock_offset_ms;
         let mut recorder = Self {
             database,
             handler,

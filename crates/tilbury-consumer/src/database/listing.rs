@@ -295,7 +295,7 @@ fn prune_page(database: &Connection, sequences: Range<u64>, before_ms: u64) -> R
     // A refund needs the record. An imported invoice has no nonce, and is settled in the system that it came from.
     let unsettled_condition = match has_invoices(database)? {
         true => {
-            "sequence IN (SELECT paid_by_sequence FROM invoices WHERE status IN ('recorded', 'refunding') AND nonce NOT NULL) \
+            "sequence IN (SELECT payment_sequence FROM invoices WHERE status IN ('recorded', 'refunding') AND nonce NOT NULL) \
              OR accepted_reference NOT NULL \
              AND accepted_reference IN (SELECT reference FROM invoices WHERE status IN ('recorded', 'refunding'))"
         }

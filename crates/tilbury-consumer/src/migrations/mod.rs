@@ -8,6 +8,7 @@
 //! | 4, 5 | 0.4.0, 0.5.0 | a marker; elsewhere a second one |
 //! | 6 | 0.6.0 | none |
 
+mod claims;
 mod format;
 mod reader;
 mod side_files;
@@ -15,6 +16,7 @@ mod tables;
 mod upgrade;
 mod webhook_files;
 
+pub use claims::{has_earlier_consumer, replace_earlier_bridges};
 pub(crate) use format::{FORMAT, check_current_format};
 pub(crate) use reader::DatabaseReader;
 pub(crate) use tables::drop_obsolete_columns;

@@ -10,6 +10,11 @@ use crate::tables::invoices::has_invoices;
 use crate::tables::ranges::{SKIPPED, insert_range, read_last_skipped_sequence, read_ranges};
 use crate::tables::refunds::restart_refund_search;
 
+/// As [`has_invoices`], for the formats 1 to 5.
+fn has_earlier_invoices(database: &Connection) -> rusqlite::Result<bool> {
+    database.prepare("SELECT 1 FROM pragma_table_info('invoices') WHERE name = 'paid_by_sequence'")?.exists([])
+}
+
 pub(super) fn create_version_1(database: &Connection) -> Result<(), StorageError> {
     Ok(database.execute_batch(
         "CREATE TABLE consumer (
@@ -45,7 +50,7 @@ pub(super) fn migrate_to_version_2(database: &Connection) -> Result<(), StorageE
             status TEXT NOT NULL CHECK (status IN ('missing', 'skipped', 'pruned'))
         ) STRICT;",
     )?;
-    if has_invoices(database)? {
+    if has_earlier_invoices(database)? {
         database.execute_batch(
             "ALTER TABLE invoices ADD COLUMN status TEXT NOT NULL DEFAULT 'paid';
             ALTER TABLE invoices ADD COLUMN expiry_ms INTEGER;
@@ -89,7 +94,7 @@ pub(super) fn migrate_to_version_3(database: &Connection) -> Result<(), StorageE
         ) STRICT;
         CREATE TABLE unmatched_refunds (outgoing_sequence INTEGER PRIMARY KEY, receipt BLOB NOT NULL) STRICT;",
     )?;
-    if has_invoices(database)? {
+    if has_earlier_invoices(database)? {
         // An older backup has fewer ended invoices. Format 2 passed over the outgoing receipts that no gateway served.
         database.execute_batch(
             "UPDATE consumer_effects SET revision = (SELECT count(*) FROM invoices WHERE status != 'open');
@@ -175,22 +180,26 @@ pub(super) fn migrate_to_version_5(database: &Connection) -> Result<(), StorageE
     Ok(())
 }
 
-/// `run_id` names the latest run, which has made `commit_count` commits. `ownership` is the text of an `Ownership`. The module
-/// `invoices` describes its columns. [`drop_obsolete_columns`] completes this format.
+/// `run_id` names the latest run, which has made `commit_count` commits. `ownership` is the text of an `Ownership`. The modules
+/// `invoices` and `audit_record` describe their columns. [`drop_obsolete_columns`] completes this format.
 pub(super) fn migrate_to_version_6(database: &Connection) -> Result<(), StorageError> {
     database.execute_batch(
         "ALTER TABLE consumer ADD COLUMN run_id BLOB;
         ALTER TABLE consumer ADD COLUMN commit_count INTEGER NOT NULL DEFAULT 0;
         ALTER TABLE consumer ADD COLUMN ownership TEXT;
+        ALTER TABLE consumer ADD COLUMN clock_origin_ms INTEGER;
         ALTER TABLE payments ADD COLUMN is_recorded INTEGER NOT NULL DEFAULT FALSE;
         ALTER TABLE abandoned_payments ADD COLUMN is_recorded INTEGER NOT NULL DEFAULT FALSE;",
     )?;
-    if has_invoices(database)? {
+    if has_earlier_invoices(database)? {
+        // An `invoice --wait` of an earlier release checks the format only when it opens the file, and takes any value in
+        // `paid_by_sequence` for a release. Without that column, its next read fails.
         database.execute_batch(
-            "ALTER TABLE invoices ADD COLUMN nonce BLOB;
+            "ALTER TABLE invoices RENAME COLUMN paid_by_sequence TO payment_sequence;
+            ALTER TABLE invoices ADD COLUMN nonce BLOB;
             ALTER TABLE invoices ADD COLUMN run_id BLOB;
             ALTER TABLE invoices ADD COLUMN opener_id BLOB;
-            CREATE INDEX unsettled_invoices ON invoices (paid_by_sequence) WHERE status IN ('recorded', 'refunding');",
+            CREATE INDEX unsettled_invoices ON invoices (payment_sequence) WHERE status IN ('recorded', 'refunding');",
         )?;
     }
     Ok(())

@@ -1,10 +1,19 @@
 //! The stored [`AuditRecord`], through which other processes learn the chain's time and request audits.
+//!
+//! `clock_origin_ms` identifies the local clock for which `clock_offset_ms` was measured.
 
 use rusqlite::Connection;
+use tilbury_client::get_unix_time_ms;
+use tilbury_client::internal::get_monotonic_time_ms;
 use tilbury_terminal::audit::AuditRecord;
 use tilbury_terminal::clock::MIN_CLOCK_OFFSET_MS;
 
-use tilbury_client::get_unix_time_ms;
+use crate::guard::Guard;
+
+/// Returns the Unix time at which the monotonic clock was zero. Setting the clock changes it, as does a reboot or another machine.
+fn read_clock_origin_ms() -> i64 {
+    get_unix_time_ms().wrapping_sub(get_monotonic_time_ms()).cast_signed()
+}
 
 pub(crate) fn read_audit_record(database: &Connection) -> rusqlite::Result<AuditRecord> {
     let query = "SELECT audit_block_time_ms, audit_local_time_ms, clock_offset_ms FROM consumer";
@@ -13,9 +22,24 @@ pub(crate) fn read_audit_record(database: &Connection) -> rusqlite::Result<Audit
     })
 }
 
+/// As [`read_audit_record`], for an estimate of the chain's time. If the offset was measured for another clock, the error of the
+/// present one is unknown. The later of the two estimates then applies, because an invoice that expires early parks its payment.
+pub(crate) fn read_record_for_local_clock(database: &Connection) -> rusqlite::Result<AuditRecord> {
+    let mut record = read_audit_record(database)?;
+    let origin_ms: Option<i64> =
+        database.prepare_cached("SELECT clock_origin_ms FROM consumer")?.query_row([], |row| row.get(0))?;
+    let is_same_clock = origin_ms.is_some_and(|it| it.abs_diff(read_clock_origin_ms()) <= MIN_CLOCK_OFFSET_MS);
+    if !is_same_clock && Guard::ClockOrigin.is_enabled() {
+        record.clock_offset_ms = record.clock_offset_ms.min(0);
+    }
+    Ok(record)
+}
+
+/// Stores `record`, whose offset must be that of the present clock.
 pub(crate) fn write_audit_record(database: &Connection, record: AuditRecord) -> rusqlite::Result<()> {
-    let update = "UPDATE consumer SET audit_block_time_ms = ?, audit_local_time_ms = ?, clock_offset_ms = ?";
-    let values = (record.block_time_ms, record.local_time_ms, record.clock_offset_ms);
+    let update = "UPDATE consumer SET audit_block_time_ms = ?, audit_local_time_ms = ?, clock_offset_ms = ?, \
+                  clock_origin_ms = ?";
+    let values = (record.block_time_ms, record.local_time_ms, record.clock_offset_ms, read_clock_origin_ms());
     database.prepare_cached(update)?.execute(values).map(drop)
 }
 

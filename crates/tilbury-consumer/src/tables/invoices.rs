@@ -17,12 +17,12 @@ use crate::sqlite::read_amount;
 /// have ended the invoice. A sale was opened by the checkout `opener_id`, during the terminal's run `run_id`.
 pub(crate) const SCHEMA: &str = "
     CREATE TABLE invoices (
-        reference BLOB PRIMARY KEY, asset INTEGER NOT NULL, amount TEXT NOT NULL, paid_by_sequence INTEGER,
+        reference BLOB PRIMARY KEY, asset INTEGER NOT NULL, amount TEXT NOT NULL, payment_sequence INTEGER,
         status TEXT NOT NULL, expiry_ms INTEGER, first_sequence INTEGER NOT NULL, opening_time_ms INTEGER NOT NULL,
         nonce BLOB, run_id BLOB, opener_id BLOB
     ) STRICT, WITHOUT ROWID;
     CREATE INDEX open_invoices ON invoices (expiry_ms) WHERE status = 'open';
-    CREATE INDEX unsettled_invoices ON invoices (paid_by_sequence) WHERE status IN ('recorded', 'refunding');";
+    CREATE INDEX unsettled_invoices ON invoices (payment_sequence) WHERE status IN ('recorded', 'refunding');";
 
 /// The random ID of a terminal's run or of a checkout. Its only use is the comparison with the value in that process's memory.
 pub(crate) type ProcessId = [u8; 16];
@@ -103,8 +103,9 @@ impl StoredInvoice {
     }
 }
 
+/// Returns whether `database` has this table. Another application can have a table of the same name.
 pub(crate) fn has_invoices(database: &Connection) -> rusqlite::Result<bool> {
-    database.prepare("SELECT 1 FROM pragma_table_info('invoices') WHERE name = 'paid_by_sequence'")?.exists([])
+    database.prepare("SELECT 1 FROM pragma_table_info('invoices') WHERE name = 'opener_id'")?.exists([])
 }
 
 pub(crate) fn describe_reference(reference: &ShortBytes) -> String {
@@ -114,7 +115,7 @@ pub(crate) fn describe_reference(reference: &ShortBytes) -> String {
 /// Returns the invoice with the name `name`.
 pub(crate) fn read_invoice(database: &Connection, name: &[u8]) -> rusqlite::Result<Option<StoredInvoice>> {
     let Ok(reference) = ShortBytes::new(name) else { return Ok(None) };
-    let query = "SELECT asset, amount, paid_by_sequence, status, expiry_ms, first_sequence, opening_time_ms, nonce, opener_id, \
+    let query = "SELECT asset, amount, payment_sequence, status, expiry_ms, first_sequence, opening_time_ms, nonce, opener_id, \
                  coalesce(run_id = (SELECT run_id FROM consumer), FALSE) FROM invoices WHERE reference = ?";
     let invoice = database.prepare_cached(query)?.query_row([name], |row| {
         let status = row.get_ref(3)?.as_str()?;
@@ -192,7 +193,7 @@ pub(crate) fn expire_invoices(
 /// Ends the open invoice `reference`.
 pub(crate) fn set_phase(database: &Connection, reference: &ShortBytes, phase: Phase) -> rusqlite::Result<()> {
     let sequence = if let Phase::Paid(sequence) = phase { Some(sequence) } else { None };
-    let update = "UPDATE invoices SET status = ?, paid_by_sequence = ? WHERE reference = ?";
+    let update = "UPDATE invoices SET status = ?, payment_sequence = ? WHERE reference = ?";
     database.prepare_cached(update)?.execute(params![phase.get_name(), sequence, reference.as_slice()])?;
     add_to_checksum(database, 1)
 }
@@ -240,7 +241,7 @@ pub(crate) fn correct_listed_invoices(database: &Connection, wrong_start: u64, s
 /// Makes the invoices unknown that the payments of an abandoned fork, from `first_sequence` on, have settled.
 pub(crate) fn reopen_invoices(database: &Connection, first_sequence: u64) -> rusqlite::Result<()> {
     let update =
-        "UPDATE invoices SET status = 'open', paid_by_sequence = NULL, first_sequence = 0 WHERE paid_by_sequence >= ?";
+        "UPDATE invoices SET status = 'open', payment_sequence = NULL, first_sequence = 0 WHERE payment_sequence >= ?";
     add_to_checksum(database, (database.execute(update, [first_sequence])? as u64).wrapping_neg())
 }
 
@@ -266,7 +267,7 @@ pub(crate) fn renumber_payment(database: &Connection, record: &PaymentRecord, se
         return Ok(());
     }
     let status = if record.outcome == Outcome::Fulfilled { "paid" } else { Settlement::Pending.get_name() };
-    let update = "UPDATE invoices SET status = ?, paid_by_sequence = ? WHERE reference = ? AND status = 'open' \
+    let update = "UPDATE invoices SET status = ?, payment_sequence = ? WHERE reference = ? AND status = 'open' \
                   AND first_sequence = 0 AND NOT EXISTS (SELECT 1 FROM abandoned_payments WHERE accepted_reference = reference)";
     add_to_checksum(database, database.execute(update, params![status, sequence, name])? as u64)
 }

@@ -20,7 +20,9 @@ use crate::error::{InvoiceError, StorageError};
 use crate::guard::Guard;
 use crate::migrations::DatabaseReader;
 use crate::payment::Payment;
-use crate::tables::audit_record::{read_audit_record, read_clock_error_ms, request_later_audit};
+use crate::tables::audit_record::{
+    read_audit_record, read_clock_error_ms, read_record_for_local_clock, request_later_audit,
+};
 use crate::tables::consumer_row::{read_light_client, read_pending_first_sequence};
 use crate::tables::invoices::{
     Invoice, ProcessId, Settlement, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_nonce,
@@ -133,7 +135,7 @@ impl Checkout {
                     return Err(InvoiceError::NonceConflict(describe_reference(&invoice.reference)).into());
                 }
             }
-            let time_ms = read_audit_record(transaction)?.estimate_chain_time_ms(get_unix_time_ms());
+            let time_ms = read_record_for_local_clock(transaction)?.estimate_chain_time_ms(get_unix_time_ms());
             let expiry_ms = compute_expiry_ms(time_ms, validity.as_millis() as u64);
             if insert_invoice(transaction, invoice, Some(expiry_ms), read_next_sequence(transaction)?)? && is_sale {
                 let random_bits = if Guard::Nonce.is_enabled() { rand::random() } else { 0 };

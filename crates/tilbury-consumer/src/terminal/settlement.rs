@@ -98,7 +98,7 @@ impl Checkout {
     /// Returns [`StorageError`] if the database is unreadable.
     pub fn list_unsettled_payments(&self) -> Result<Vec<PaymentRecord>, StorageError> {
         let clauses = "WHERE sequence IN (\
-            SELECT paid_by_sequence FROM invoices WHERE status IN ('recorded', 'refunding') UNION \
+            SELECT payment_sequence FROM invoices WHERE status IN ('recorded', 'refunding') UNION \
             SELECT sequence FROM payments INDEXED BY refundable_payments \
             WHERE parked_reason IS NOT NULL AND NOT is_fully_refunded AND parked_reason = ? AND accepted_reference IS NULL\
             ) ORDER BY sequence";

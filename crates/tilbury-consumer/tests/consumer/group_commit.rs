@@ -64,7 +64,7 @@ impl TestHandler for Terminal {
 
     fn assert_effects(path: &Path, payment_count: u64) {
         let database = Connection::open(path).unwrap();
-        let query = "SELECT paid_by_sequence FROM invoices WHERE paid_by_sequence IS NOT NULL ORDER BY reference";
+        let query = "SELECT payment_sequence FROM invoices WHERE payment_sequence IS NOT NULL ORDER BY reference";
         let mut statement = database.prepare(query).unwrap();
         let sequences: Vec<u64> = statement.query_map([], |row| row.get(0)).unwrap().map(Result::unwrap).collect();
         assert_eq!(sequences, Vec::from_iter(1..=payment_count));

@@ -1,10 +1,11 @@
 //! `tilbury lane`
 
 use anyhow::ensure;
-use tilbury_consumer::is_valid_store_id;
-use tilbury_types::{Amount, Lane, Leg, StoreId, Transfer};
+use tilbury_consumer::{LaneId, has_earlier_consumer, is_valid_store_id, replace_earlier_bridges};
+use tilbury_types::{Amount, Genesis, Lane, Leg, StoreId, Transfer};
 
-use super::client_arguments::create_lane_parser;
+use super::assets::AssetList;
+use super::client_arguments::{create_lane_parser, create_runtime};
 use super::sender_arguments::SenderArguments;
 use crate::output::Output;
 
@@ -34,7 +35,8 @@ The assignment is a payment of one base unit from the account to that lane, so i
         /// The asset of the fee. It is optional if the genesis document has one asset.
         #[arg(long, value_name = "CODE")]
         asset: Option<String>,
-        /// State that no bridge of release 0.5.0 or earlier can still follow the lane. A chain of such a release needs it.
+        /// State that no bridge of release 0.5.0 or earlier can still follow the lane. A chain of such a release needs it, and so
+        /// does a lane for which a gateway knows such a consumer.
         #[arg(long)]
         confirm_upgraded: bool,
     },
@@ -50,12 +52,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     let Command::Assign { mut sender, lane, store, asset, confirm_upgraded } = arguments.command;
     // A repetition moves no funds, so a script needs no --batch.
     sender.new_order = true;
-    sender.execute_action(output, |genesis, assets, account| {
-        ensure!(
-            confirm_upgraded || !genesis.has_earlier_orders(),
-            "a bridge of release 0.5.0 or earlier ignores assignments, and would pay beside this store. Run `tilbury upgrade` on \
-             each one of this lane, or delete its store, and then pass --confirm-upgraded"
-        );
+    let build_action = |_: &Genesis, assets: &AssetList, account| {
         let asset = assets.require_asset(asset.as_deref())?;
         Ok(Leg::Transfer(Transfer {
             recipient: account,
@@ -64,5 +61,18 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             amount: Amount(1),
             reference: store.to_reference(),
         }))
+    };
+    sender.execute_checked_action(output, build_action, |genesis, address| {
+        let lane_id = LaneId { chain_id: genesis.compute_chain_id(), address, lane };
+        let pool = sender.payer.chain.gateways.create_pool()?;
+        let runtime = create_runtime()?;
+        ensure!(
+            confirm_upgraded || !(genesis.has_earlier_orders() || runtime.block_on(has_earlier_consumer(&pool, lane_id))),
+            "a bridge of release 0.5.0 or earlier can have followed lane {lane}. It ignores assignments, and would pay beside this \
+             store. Run `tilbury upgrade` on each one, or stop it and delete its store, and then pass --confirm-upgraded"
+        );
+        // The claim precedes the assignment, so that no bridge that obeys it starts between them.
+        runtime.block_on(replace_earlier_bridges(&pool, lane_id));
+        Ok(())
     })
 }

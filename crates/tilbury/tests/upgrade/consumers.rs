@@ -75,7 +75,7 @@ fn released_bridge_continues_and_its_backup_does_not() {
     }
     assert!(devnet.run_failing_command(&command).contains("tilbury lane assign"));
     let assignment = format!("--key net/keys/account-1.key --asset USD --store {}", store_id.as_str().unwrap());
-    devnet.run_command(Current, &format!("lane assign {chain} {assignment}"));
+    devnet.run_command(Current, &format!("lane assign {chain} {assignment} --confirm-upgraded"));
     let output = devnet.build_command(Current, &command).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_eq!(list_payouts(String::from_utf8(output.stdout).unwrap().lines()), [3]);
@@ -134,18 +134,42 @@ fn upgraded_till_finds_the_refunds_that_its_release_passed_over() {
     );
 }
 
+/// Starts a released bridge and a new store on the lane of `address`. Returns the command that assigns the lane to the latter.
+fn create_both_bridges(devnet: &Devnet, chain: &str, address: &str) -> String {
+    let bridge = format!("bridge {chain} --address {address} --state");
+    devnet.run_command(Released, &format!("{bridge} old.db --until-current"));
+    let output = devnet.build_command(Current, &format!("{bridge} new.db --until-current")).output().unwrap();
+    let mut lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>().map(Result::unwrap);
+    let store_id = lines.find_map(|line| line["store_id"].as_str().map(str::to_owned)).unwrap();
+    format!("lane assign {chain} --asset USD --key net/keys/account-1.key --store {store_id}")
+}
+
+#[test]
+#[ignore = "needs the released binary, which scripts/check-upgrade builds"]
+fn lane_of_a_released_bridge_is_assigned_only_with_a_confirmation_and_that_bridge_reads_the_claim() {
+    const WARNING: &str = "has taken over this lane";
+    let (devnet, chain, [_, address]) = start_chain();
+    let assignment = create_both_bridges(&devnet, &chain, &address);
+    let restart_released_bridge = || {
+        let arguments = format!("bridge {chain} --address {address} --state old.db --until-current");
+        String::from_utf8(devnet.build_command(Released, &arguments).output().unwrap().stderr).unwrap()
+    };
+    let error = devnet.run_failing_command(&assignment);
+    assert!(error.contains("pass --confirm-upgraded"), "{error}");
+    assert!(!restart_released_bridge().contains(WARNING));
+    devnet.run_command(Current, &format!("{assignment} --confirm-upgraded"));
+    let log = restart_released_bridge();
+    assert!(log.contains(WARNING), "{log}");
+}
+
 #[test]
 #[ignore = "needs the released binary, which scripts/check-upgrade builds"]
 #[should_panic(expected = "known issue: both bridges have the payout")]
 fn known_issue_released_bridge_ignores_an_assignment() {
     let (devnet, chain, [_, address]) = start_chain();
     let bridge = format!("bridge {chain} --address {address} --state");
-    devnet.run_command(Released, &format!("{bridge} old.db --until-current"));
-    let output = devnet.build_command(Current, &format!("{bridge} new.db --until-current")).output().unwrap();
-    let mut lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>().map(Result::unwrap);
-    let store_id = lines.find_map(|line| line["store_id"].as_str().map(str::to_owned)).unwrap();
+    devnet.run_command(Current, &format!("{} --confirm-upgraded", create_both_bridges(&devnet, &chain, &address)));
     let payer = format!("{chain} --asset USD --key net/keys/account");
-    devnet.run_command(Current, &format!("lane assign {payer}-1.key --store {store_id}"));
     devnet.run_command(
         Current,
         &format!("transfer {payer}-0.key --to {address} --amount 1 --partner-address A --new-order"),
@@ -159,8 +183,7 @@ fn known_issue_released_bridge_ignores_an_assignment() {
 
 #[test]
 #[ignore = "needs the released binary, which scripts/check-upgrade builds"]
-#[should_panic(expected = "known issue: the recorded sale is released")]
-fn known_issue_released_invoice_command_outlives_the_upgrade() {
+fn released_invoice_command_fails_after_the_upgrade() {
     let (devnet, chain, [_, merchant]) = start_chain();
     let terminal = format!("terminal {chain} --address {merchant} --state till.db");
     devnet.run_command(Released, &format!("{terminal} --until-current"));
@@ -174,8 +197,6 @@ fn known_issue_released_invoice_command_outlives_the_upgrade() {
     devnet.run_command(Current, &format!("{terminal} --until-sequence 1"));
     wait_until("the command has exited", || !waiter.is_running());
     let is_paid = |line: &String| serde_json::from_str::<Value>(line).unwrap()["status"] == "paid";
-    assert!(
-        !read_lines(&devnet.get_path("invoice.out")).iter().any(is_paid),
-        "known issue: the recorded sale is released"
-    );
+    assert!(!read_lines(&devnet.get_path("invoice.out")).iter().any(is_paid), "the recorded sale is released");
+    assert!(read_lines(&devnet.get_path("invoice.err")).concat().contains("no such column"));
 }

@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rusqlite::{Connection, MAIN_DB};
 use tilbury_client::StateStore;
 use tilbury_client::internal::SIMULATED_TIMES_MS;
+use tilbury_terminal::sale::DEFAULT_VALIDITY_MS;
 use tilbury_test_support::guard::assert_guards_are_needed;
 use tilbury_types::{Amount, AssetId, HoldId, Reference, ShortBytes, TransactionId, Transfer};
 
@@ -478,12 +479,9 @@ fn known_issue_memory_snapshot_repeats_a_sale() {
     assert_eq!(shop.follow_gateway(0, 1), Ok(()), "known issue: the sale is released twice");
 }
 
-/// The database keeps the clock's error, and only the next audit shows that the clock was corrected.
-#[test]
-#[should_panic(expected = "known issue: the sale has expired at its opening")]
-fn known_issue_clock_that_is_corrected_during_a_stop_shortens_the_first_invoices() {
-    let directory = create_directory();
-    let mut shop = create_shop(0, directory.path());
+/// Returns a shop whose first terminal has stored that its clock is an hour ahead, and has not audited for longer than a sale lasts.
+fn create_shop_with_fast_clock(directory_path: &Path) -> Shop {
+    let mut shop = create_shop(0, directory_path);
     shop.machines[0].clock_offset_ms = 3_600_000;
     shop.restart_terminal(0, None);
     for _ in 0..3 {
@@ -492,10 +490,42 @@ fn known_issue_clock_that_is_corrected_during_a_stop_shortens_the_first_invoices
     }
     // The last audited block bounds the time from below, so the stop must outlast the sale's validity.
     shop.chain.advance_time(2000);
-    shop.machines[0].clock_offset_ms = 0;
+    shop
+}
+
+#[test]
+fn clock_that_is_corrected_before_the_next_audit_shortens_no_invoice() {
+    for is_restarted in [true, false] {
+        let directory = create_directory();
+        let mut shop = create_shop_with_fast_clock(directory.path());
+        shop.machines[0].clock_offset_ms = 0;
+        shop.chain.set_clock(0);
+        if is_restarted {
+            shop.restart_terminal(0, None);
+            shop.machines[0].process.as_ref().unwrap().recorder.update_clock_offset().unwrap();
+        }
+        shop.open_sale(0);
+        shop.pay_sale(0);
+        assert_eq!(shop.check_completion(0), Ok(()));
+        assert!(shop.sales[0].is_released);
+    }
+}
+
+#[test]
+fn restart_with_the_same_fast_clock_extends_no_invoice() {
+    let directory = create_directory();
+    let mut shop = create_shop_with_fast_clock(directory.path());
     shop.restart_terminal(0, None);
     shop.machines[0].process.as_ref().unwrap().recorder.update_clock_offset().unwrap();
     shop.open_sale(0);
-    shop.pay_sale(0);
-    assert_eq!(shop.check_completion(0), Ok(()), "known issue: the sale has expired at its opening");
+    let expiry_ms = shop.open_checkout(0).read_invoice(&shop.sales[0].name).unwrap().request.expiry_ms.unwrap();
+    assert!(expiry_ms.abs_diff(shop.chain.get_time_ms() + DEFAULT_VALIDITY_MS) < 2000);
+}
+
+/// In this seed, a backup brings the clock error of the other machine.
+#[test]
+fn backup_of_a_machine_with_a_fast_clock_shortens_no_invoice() {
+    const SEED: u64 = 1447;
+    assert_eq!(find_violation(SEED), None);
+    assert_guards_are_needed(&[Guard::ClockOrigin], 1, |_| find_violation(SEED));
 }
