@@ -64,6 +64,11 @@ pub struct Lifetime {
 }
 
 impl Lifetime {
+    /// Returns whether a block with the time `timestamp_ms` follows the expiry.
+    pub(crate) fn is_late(self, timestamp_ms: u64) -> bool {
+        self.expiry_ms.is_some_and(|expiry_ms| timestamp_ms > expiry_ms)
+    }
+
     /// Returns whether an open invoice has expired, if every payment from `first_complete_sequence` on is processed whose
     /// block precedes `until_ms`.
     pub fn has_expired(self, first_complete_sequence: u64, until_ms: u64) -> bool {
@@ -120,12 +125,11 @@ impl<A: PartialEq> IncomingPayment<A> {
             // Only the merchant's own key can capture a hold, so it has already accepted that sale.
             return (!self.is_capture).then_some(reason);
         };
-        let is_late = lifetime.expiry_ms.is_some_and(|expiry_ms| self.timestamp_ms > expiry_ms);
         match phase {
             Phase::Paid(_) => Some(ALREADY_PAID_REASON),
             Phase::Cancelled => Some("invoice_cancelled"),
             Phase::Expired => Some("invoice_expired"),
-            Phase::Open if is_late => Some("invoice_expired"),
+            Phase::Open if lifetime.is_late(self.timestamp_ms) => Some("invoice_expired"),
             Phase::Open if price.asset != self.value.asset => Some("wrong_asset"),
             Phase::Open if price.base_units != self.value.base_units => Some("wrong_amount"),
             // The holder chooses the reference, and the merchant has captured the hold in return for something else.

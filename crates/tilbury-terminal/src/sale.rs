@@ -9,7 +9,7 @@
 
 use alloc::vec::Vec;
 
-use crate::invoice::{IncomingPayment, NamedInvoice};
+use crate::invoice::{IncomingPayment, NamedInvoice, POSSIBLY_PAID_REASON, Phase};
 
 const NONCE_SEPARATOR: u8 = b'~';
 /// Crockford's Base32 in lower case. A URI escapes none of these characters.
@@ -86,12 +86,25 @@ pub fn decide_payment<A: PartialEq>(
         return Decision::Park(UNKNOWN_SALE_REASON);
     }
     match (payment.find_parked_reason(sale.map(|sale| &sale.invoice)), sale) {
+        (Some(_), Some(sale)) if can_precede_cancellation(payment, nonce, sale) => Decision::Park(POSSIBLY_PAID_REASON),
         (Some(reason), _) => Decision::Park(reason),
         // This payment can be older than the sale.
         (None, Some(sale)) if nonce != sale.nonce => Decision::Park(MISSING_NONCE_REASON),
         (None, Some(sale)) if can_release(nonce, sale) => Decision::Release,
         (None, _) => Decision::Record,
     }
+}
+
+/// Returns whether `sale` is cancelled, and its own run can have released it for `payment`. A backup from before that release shows
+/// the sale as open, so it can be cancelled there. The merchant must not refund that payment without a check.
+fn can_precede_cancellation<A: PartialEq>(
+    payment: &IncomingPayment<A>,
+    nonce: Option<Nonce>,
+    sale: &NamedSale<A>,
+) -> bool {
+    let NamedInvoice { price, phase, lifetime } = &sale.invoice;
+    let is_exact = nonce.is_some() && nonce == sale.nonce && payment.value == *price && !payment.is_capture;
+    *phase == Phase::Cancelled && !sale.is_of_current_run && is_exact && !lifetime.is_late(payment.timestamp_ms)
 }
 
 /// Returns whether a payment with `nonce` and the name of `sale` was made for the present run, so that no other run can

@@ -186,3 +186,20 @@ async fn listed_invoice_that_a_skipped_payment_can_have_paid_is_neither_recorded
         [first, second, later].map(|it| Checkout::open(&path).unwrap().read_invoice(&it.reference).unwrap().status);
     assert_eq!(statuses, [InvoiceStatus::Unknown, InvoiceStatus::Unknown, InvoiceStatus::Expired]);
 }
+
+#[tokio::test]
+async fn corrected_first_sequence_hides_no_skipped_payment_from_a_list() {
+    for first_sequences in [&[4, 3][..], &[9, 3], &[5, 4, 3], &[4, 5, 3]] {
+        let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+        let path = directory.path().join("till.db");
+        chain.execute_transfers(["A", "B"].map(|reference| build_transfer(1, reference)));
+        for &first_sequence in first_sequences {
+            let _database = reopen_database::<Terminal>(&path, &chain, Some(first_sequence)).unwrap();
+            Terminal::add_invoices(&path, &[build_invoice("A", 1)]).unwrap();
+        }
+        chain.execute_transfers([build_transfer(1, "A")]);
+        run_consumer::<Terminal>(&path, &chain, None).await.unwrap();
+        let records = read_payment_records::<Terminal>(&path, 1, u32::MAX).unwrap();
+        assert_eq!(list_outcomes(&records), [(3, "invoice_possibly_paid")], "{first_sequences:?}");
+    }
+}

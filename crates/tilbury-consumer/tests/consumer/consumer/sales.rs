@@ -109,6 +109,26 @@ async fn clone_that_cancels_an_invoice_without_a_gateway_releases_nothing() {
 }
 
 #[tokio::test]
+async fn sale_that_is_cancelled_after_a_rollback_does_not_show_its_released_payment_as_refundable() {
+    let shop = Shop::create();
+    let mut terminal = shop.start_terminal(&shop.path);
+    let [released, cancelled] = ["A", "B"].map(|name| shop.open_sale(name));
+    shop.open_checkout().cancel_invoice(&cancelled.reference).unwrap();
+    let snapshot_path = shop.copy_database("snapshot.db");
+    shop.pay_request(&released, 5);
+    shop.pay_request(&cancelled, 5);
+    assert_eq!(receive_outcomes(&mut terminal, 2).await, ["fulfilled", "invoice_cancelled"]);
+    drop(terminal);
+
+    std::fs::copy(snapshot_path, &shop.path).unwrap();
+    shop.open_checkout().cancel_invoice(&released.reference).unwrap();
+    // No run releases goods for another amount.
+    shop.pay_request(&released, 6);
+    let outcomes = receive_outcomes(&mut shop.start_terminal(&shop.path), 3).await;
+    assert_eq!(outcomes, ["invoice_possibly_paid", "invoice_possibly_paid", "invoice_cancelled"]);
+}
+
+#[tokio::test]
 async fn checkout_that_has_opened_a_sale_releases_it_after_a_restart_of_the_terminal() {
     let shop = Shop::create();
     drop(shop.start_terminal(&shop.path));

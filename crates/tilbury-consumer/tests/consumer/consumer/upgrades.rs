@@ -141,6 +141,19 @@ fn original_bridge_is_converted_without_a_flag_and_its_backup_is_then_refused() 
     assert_outdated(&path, next_sequence);
 }
 
+/// Format 1 has neither a file identity nor a marker, so its original equals each of its backups.
+#[test]
+fn bridge_of_format_1_needs_a_first_sequence() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, _] =
+        ["", "-wal"].map(|suffix| copy_fixture(&format!("verifier-v1/partner.db{suffix}"), directory.path()));
+    let result = upgrade_database::<Bridge>(&path, None, None);
+    let Err(StorageError::Position(PositionError::OutdatedCopy { min_sequence })) = result else {
+        panic!("{result:?}")
+    };
+    assert_eq!(upgrade_database::<Bridge>(&path, Some(min_sequence), None).unwrap().next_sequence, min_sequence);
+}
+
 #[test]
 fn bridge_that_is_marked_as_a_copy_or_is_behind_its_marker_needs_a_first_sequence() {
     for script in ["UPDATE consumer SET is_confirmed = FALSE", "UPDATE consumer SET file_id = 'another file'"] {
