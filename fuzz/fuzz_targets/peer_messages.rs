@@ -7,11 +7,11 @@ use tilbury_mempool::Gossip;
 use tilbury_sync::{Catalog, SyncMessage};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    if let Ok(message) = Gossip::decode(&CHAIN.id, input) {
+    if let Ok(message) = Gossip::decode(&CHAIN.id, None, input) {
         let encoding = message.encode();
         // A batch has many compact encodings, and is identified by its canonical one.
-        assert!(matches!(message, Gossip::CompactBatch(..)) || encoding == input);
-        assert_eq!(Gossip::decode(&CHAIN.id, &encoding), Ok(message));
+        assert!(Gossip::reads_accounts(input) || encoding == input);
+        assert_eq!(Gossip::decode(&CHAIN.id, None, &encoding), Ok(message));
     }
     decode_canonically::<Catalog>(input);
     if let Some(message) = decode_canonically::<SyncMessage>(input) {

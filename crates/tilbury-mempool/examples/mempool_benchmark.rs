@@ -137,7 +137,7 @@ fn main() -> Result<()> {
             nodes[0].submit_input("timers", MempoolInput::Timer);
             for outbound in nodes[0].sent.drain(..) {
                 if let Gossip::Batch(batch) | Gossip::RelayRequest(batch) =
-                    Gossip::decode(&chain_id, &outbound.payload)?
+                    Gossip::decode(&chain_id, None, &outbound.payload)?
                 {
                     messages.push((outbound.to[0], batch));
                 }

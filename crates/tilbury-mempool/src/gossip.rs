@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use tilbury_ledger::{FinalizedState, ShortPath};
 use tilbury_signatures::Hint;
 use tilbury_types::{
-    Batch, BatchError, ChainId, DecodeError, Hash, MAX_BLOCK_BATCH_COUNT, MAX_SEAT_COUNT, NetworkKey, Operation,
-    decode, encode,
+    Address, Batch, BatchError, ChainId, DecodeError, Hash, MAX_BLOCK_BATCH_COUNT, MAX_SEAT_COUNT, NetworkKey,
+    Operation, decode, encode,
 };
 
-use crate::compact_batch::{compact_batch, expand_batch};
+use crate::compact_batch::{ExpansionError, compact_batch, expand_batch};
 
 /// Maximum number of vote keys in an operation: evidence with two statements of a whole set.
 const MAX_KEY_COUNT: usize = 2 * MAX_SEAT_COUNT as usize;
@@ -42,8 +43,13 @@ pub enum Gossip {
     /// A [`Gossip::Batch`] in fewer bytes, with a hint for each of its signatures or with none. Neither the encoding nor
     /// the hints are in any digest, block or file.
     ///
-    /// Only peers from protocol version 6 on decode it.
+    /// Only peers from protocol version 6 on decode this and the following messages.
     CompactBatch(Arc<Batch>, Vec<Hint>),
+    /// The sender has verified the batch with this digest. A [`Gossip::CompactBatch`] decodes as this if the recipient's
+    /// accounts do not expand it to its digest, which is no fault of the sender.
+    BatchOffer(Hash),
+    /// Asks for the [`Gossip::Batch`] of a [`Gossip::BatchOffer`].
+    CanonicalRequest(Hash),
 }
 
 /// The encoding of [`Gossip`]. Variants are kind tags: append new ones and never reorder them.
@@ -60,14 +66,39 @@ enum WireMessage<'a> {
     Capacity(u32),
     OriginReport(NetworkKey),
     CompactBatch(BatchEncoding<'a>, Vec<[u8; 32]>),
+    BatchOffer(Hash),
+    CanonicalRequest(Hash),
 }
+
+/// The kind tag of [`WireMessage::CompactBatch`].
+const COMPACT_BATCH_TAG: u8 = 10;
 
 /// The bytes of a batch in a message. Variants are tags: append new ones and never reorder them.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum BatchEncoding<'a> {
     Canonical(Cow<'a, [u8]>),
+    /// The batch's digest, and the result of [`compact_batch`].
+    Compact(Hash, Vec<u8>),
+}
+
+/// Encodes the [`Gossip::CompactBatch`] messages of one batch, which it compacts only once.
+pub(crate) struct CompactEncoder<'a>(BatchEncoding<'a>);
+
+impl<'a> CompactEncoder<'a> {
     /// See [`compact_batch`].
-    Compact(Vec<u8>),
+    pub(crate) fn new(
+        batch: &'a Batch,
+        abbreviate_addresses: impl FnOnce(&[Address]) -> Vec<Option<ShortPath>>,
+    ) -> Self {
+        Self(match compact_batch(batch, abbreviate_addresses) {
+            Some(bytes) => BatchEncoding::Compact(batch.get_digest(), bytes),
+            None => BatchEncoding::Canonical(batch.as_bytes().into()),
+        })
+    }
+
+    pub(crate) fn encode_message(&self, hints: &[Hint]) -> Bytes {
+        encode(&(COMPACT_BATCH_TAG, &self.0, Vec::from_iter(hints.iter().map(|hint| hint.0)))).into()
+    }
 }
 
 /// Bytes are not a [`Gossip`] message.
@@ -99,11 +130,17 @@ pub enum GossipError {
 }
 
 impl Gossip {
-    /// Decodes `bytes`. This hashes every transaction, so a driver calls it outside the replica's thread.
+    /// Returns whether [`Self::decode`] may read accounts for `bytes`.
+    pub fn reads_accounts(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&COMPACT_BATCH_TAG)
+    }
+
+    /// Decodes `bytes`, with the accounts of a recent `state` if the node has one. This hashes every transaction, so a
+    /// driver calls it outside the replica's thread.
     ///
     /// # Errors
     /// Returns [`GossipError`] if the message is malformed or exceeds a limit.
-    pub fn decode(chain_id: &ChainId, bytes: &[u8]) -> Result<Self, GossipError> {
+    pub fn decode(chain_id: &ChainId, state: Option<&FinalizedState>, bytes: &[u8]) -> Result<Self, GossipError> {
         let decode_batch = |bytes: Cow<[u8]>| Batch::decode(chain_id, bytes.into_owned()).map(Arc::new);
         Ok(match decode(bytes)? {
             WireMessage::Batch(bytes) => Self::Batch(decode_batch(bytes)?),
@@ -122,11 +159,21 @@ impl Gossip {
             WireMessage::ProbeReply(id) => Self::ProbeReply(id),
             WireMessage::Capacity(count) => Self::Capacity(count),
             WireMessage::OriginReport(origin) => Self::OriginReport(origin),
+            WireMessage::BatchOffer(digest) => Self::BatchOffer(digest),
+            WireMessage::CanonicalRequest(digest) => Self::CanonicalRequest(digest),
             WireMessage::CompactBatch(encoding, hints) => {
-                let batch = decode_batch(match encoding {
-                    BatchEncoding::Canonical(bytes) => bytes,
-                    BatchEncoding::Compact(bytes) => expand_batch(&bytes).ok_or(GossipError::CompactEncoding)?.into(),
-                })?;
+                let batch = match encoding {
+                    BatchEncoding::Canonical(bytes) => decode_batch(bytes)?,
+                    BatchEncoding::Compact(digest, bytes) => match expand_batch(&bytes, state) {
+                        Err(ExpansionError::Malformed) => return Err(GossipError::CompactEncoding),
+                        Err(ExpansionError::UnknownAccount) => return Ok(Self::BatchOffer(digest)),
+                        // A wrong address can also make a transaction malformed.
+                        Ok(bytes) => match decode_batch(bytes.into()) {
+                            Ok(batch) if batch.get_digest() == digest => batch,
+                            _ => return Ok(Self::BatchOffer(digest)),
+                        },
+                    },
+                };
                 let signature_count = batch.count_signatures();
                 if !hints.is_empty() && hints.len() != signature_count {
                     return Err(GossipError::HintCount { hint_count: hints.len(), signature_count });
@@ -136,7 +183,7 @@ impl Gossip {
         })
     }
 
-    /// Returns the encoding.
+    /// Returns the encoding, which abbreviates no address.
     pub fn encode(&self) -> Bytes {
         let message = match self {
             Self::Batch(batch) => WireMessage::Batch(batch.as_bytes().into()),
@@ -149,12 +196,10 @@ impl Gossip {
             Self::ProbeReply(id) => WireMessage::ProbeReply(*id),
             Self::Capacity(count) => WireMessage::Capacity(*count),
             Self::OriginReport(origin) => WireMessage::OriginReport(*origin),
+            Self::BatchOffer(digest) => WireMessage::BatchOffer(*digest),
+            Self::CanonicalRequest(digest) => WireMessage::CanonicalRequest(*digest),
             Self::CompactBatch(batch, hints) => {
-                let encoding = match compact_batch(batch) {
-                    Some(bytes) => BatchEncoding::Compact(bytes),
-                    None => BatchEncoding::Canonical(batch.as_bytes().into()),
-                };
-                WireMessage::CompactBatch(encoding, hints.iter().map(|hint| hint.0).collect())
+                return CompactEncoder::new(batch, |addresses| vec![None; addresses.len()]).encode_message(hints);
             }
         };
         encode(&message).into()

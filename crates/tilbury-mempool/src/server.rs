@@ -59,6 +59,23 @@ impl BatchServer {
         self.charge_size(peer, charged_size, now_us);
     }
 
+    /// Sends the batch `digest` in its canonical encoding. [`Gossip::Batch`] vouches for it, so it must be verified.
+    pub(crate) fn serve_offered_batch(
+        &mut self,
+        environment: &mut Environment,
+        pool: &BatchPool,
+        peer: NetworkKey,
+        digest: &Hash,
+    ) {
+        let now_us = environment.time.monotonic_us;
+        if let Some(pooled) = pool.get_batch(digest).filter(|pooled| pooled.has_valid_signatures == Some(true))
+            && self.get_available_size(&peer, now_us) > 0
+        {
+            environment.send_message(vec![peer], &Gossip::Batch(pooled.batch.clone()));
+            self.charge_size(peer, pooled.batch.as_bytes().len(), now_us);
+        }
+    }
+
     /// Adds `batch` to the pool, to be broadcast once it is verified. If that is unnecessary, only `peer` gets an echo.
     pub(crate) fn relay_batch(
         &mut self,

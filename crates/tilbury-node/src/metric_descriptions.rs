@@ -22,6 +22,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("finalized_receipts_total", "Final transactions."),
     ("mempool_evicted_transactions_total", "Transactions that a full pool dropped."),
     ("mempool_repeated_transactions_total", "Accepted transactions that this gateway sent again."),
+    ("unexpanded_batches_total", "Compact batches that named an unknown account, and were requested in full."),
     ("hinted_signatures_total", "Signatures that arrived with a hint, which makes them cheaper to verify."),
     ("requested_batches_total", "Batches that a block named before they arrived."),
     ("network_sent_bytes_total", "Bytes sent to peers."),

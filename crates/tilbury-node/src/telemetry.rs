@@ -81,6 +81,7 @@ fn record_sample(ReplicaSample { consensus: status, mempool, clock_offset_ms }: 
         ("tilbury_evidence_total", counters.evidence_count),
         ("tilbury_mempool_evicted_transactions_total", mempool.evicted_count),
         ("tilbury_mempool_repeated_transactions_total", mempool.repeated_count),
+        ("tilbury_unexpanded_batches_total", mempool.unexpanded_batch_count),
         ("tilbury_hinted_signatures_total", mempool.hinted_count),
         ("tilbury_requested_batches_total", mempool.requested_batch_count),
     ] {

@@ -27,6 +27,9 @@ pub(crate) struct ProvenState {
     pub(crate) is_released: bool,
 }
 
+/// It holds `None` until the ledger is loaded.
+pub(crate) type SharedState = Arc<RwLock<Option<ProvenState>>>;
+
 /// The replica's latest figures.
 #[derive(Clone, Copy)]
 pub(crate) struct ReplicaSample {
@@ -43,8 +46,7 @@ pub(crate) struct NodeView {
     pub(crate) status: watch::Sender<NodeStatus>,
     /// The monotonic time at which consensus computed `status`.
     pub(crate) status_time_us: AtomicU64,
-    /// `None` until the ledger is loaded.
-    pub(crate) proven_state: RwLock<Option<ProvenState>>,
+    pub(crate) proven_state: SharedState,
     /// `None` until the replica runs.
     pub(crate) sample: Mutex<Option<ReplicaSample>>,
     /// The seats of the open term, at most a second old.
@@ -63,6 +65,7 @@ impl NodeView {
         trusted_height: Height,
         network_key: NetworkKey,
         vote_key: Option<BlsPublicKey>,
+        proven_state: SharedState,
     ) -> Self {
         let id = finalized.compute_id();
         let status = NodeStatus {
@@ -88,7 +91,7 @@ impl NodeView {
             trusted_height,
             status: watch::Sender::new(status),
             status_time_us: AtomicU64::new(0),
-            proven_state: RwLock::default(),
+            proven_state,
             sample: Mutex::default(),
             seats: Mutex::default(),
             lateness: Mutex::default(),
@@ -155,7 +158,8 @@ mod tests {
     #[test]
     fn status_from_before_a_pause_is_not_caught_up() {
         let genesis = Arc::new(build_genesis(ChainParameters::new(0, 1), &[Stake(1)], 0).0);
-        let view = NodeView::new(genesis.clone(), &genesis.build_header(), Height(0), NetworkKey::ZERO, None);
+        let view =
+            NodeView::new(genesis.clone(), &genesis.build_header(), Height(0), NetworkKey::ZERO, None, Arc::default());
         view.update_status(|status| status.is_caught_up = true);
         for (status_time_us, is_caught_up) in [(u64::MAX, true), (get_monotonic_us() - 3_000_001, false)] {
             view.status_time_us.store(status_time_us, Ordering::Release);

@@ -36,7 +36,7 @@ impl SentMessage {
                 Content::Consensus(decode(&payload).expect("a replica's message is well-formed"))
             }
             Priority::Fetch | Priority::Gossip => {
-                Content::Gossip(Gossip::decode(chain_id, &payload).expect("a replica's message is well-formed"))
+                Content::Gossip(Gossip::decode(chain_id, None, &payload).expect("a replica's message is well-formed"))
             }
             Priority::Sync => Content::Sync(decode(&payload).expect("a replica's message is well-formed")),
         };
@@ -55,7 +55,11 @@ impl SentMessage {
         let message = match &self.content {
             Content::Consensus(message) => message,
             Content::Gossip(
-                Gossip::Batch(_) | Gossip::CompactBatch(..) | Gossip::RelayRequest(_) | Gossip::Operation(_),
+                Gossip::Batch(_)
+                | Gossip::CompactBatch(..)
+                | Gossip::BatchOffer(_)
+                | Gossip::RelayRequest(_)
+                | Gossip::Operation(_),
             ) => {
                 return MessageKind::Gossip;
             }

@@ -77,6 +77,15 @@ impl IndexTable {
         }
     }
 
+    /// Iterates over the indices for which [`Self::find_index`] would call `is_match`.
+    #[inline]
+    pub(crate) fn iterate_candidates(&self, hash: u64) -> impl Iterator<Item = u32> {
+        let positions =
+            std::iter::successors(Some(self.get_first_position(hash)), |it| Some(self.get_next_position(*it)));
+        let slots = positions.map_while(|it| Some(self.slots.get(it)?.load(Relaxed)).filter(|slot| *slot != 0));
+        slots.filter(move |slot| (slot ^ hash as u32) & !self.index_mask == 0).map(|slot| (slot & self.index_mask) - 1)
+    }
+
     /// Adds `index`, which is the number of indices in the table and is below its capacity.
     #[inline]
     pub(crate) fn push_index(&self, index: u32, hash: u64) {

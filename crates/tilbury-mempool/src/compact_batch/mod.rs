@@ -1,13 +1,13 @@
 //! A shorter encoding of a batch, for the links between nodes. The receiver restores the canonical bytes, so no digest,
 //! block or file depends on it.
 //!
-//! The encoding is the canonical transaction count, the chain prefix, and then each transaction after a varint. If that
-//! is not zero, it is the size of the canonical transaction, which follows. Otherwise the transaction consists of
-//! payments with one signature, and its fields follow in their canonical order:
+//! The encoding is the [`address_table`], the canonical transaction count, the chain prefix, and then each transaction
+//! after a varint. If that is not zero, it is the size of the canonical transaction, which follows. Otherwise the
+//! transaction consists of payments with one signature, and its fields follow in their canonical order:
 //!
 //! | field | compact form |
 //! |---|---|
-//! | an address | the varint 0 and its 32 bytes, or the varint n for the nth such address of the batch |
+//! | an address | the varint 0 for the first unused address of the table, or the varint n to repeat the nth |
 //! | an integer | the zigzag varint of its difference from a similar value |
 //! | a constant | nothing |
 //! | anything else | unchanged |
@@ -15,13 +15,19 @@
 //! [`convert_payments`] describes the fields once for both directions. Each conversion is lossless by itself, so a
 //! mistake in that description can only make an encoding longer.
 
+mod address_table;
+
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
-use tilbury_types::{Batch, MAX_BATCH_SIZE};
+use tilbury_ledger::{FinalizedState, ShortPath};
+use tilbury_types::{Address, Batch, MAX_BATCH_SIZE};
+
+pub(crate) use self::address_table::OldAccounts;
+use self::address_table::{read_address_table, write_address_table};
 
 /// Maximum ratio of the canonical size to the compact one. A peer's queue and its share of the decoder's time are
-/// limited by the size of its messages. Real batches have a ratio of about 1.3.
-const MAX_EXPANSION_FACTOR: usize = 3;
+/// limited by the size of its messages. Real batches have a ratio of about 1.8, and a payroll has up to 4.
+const MAX_EXPANSION_FACTOR: usize = 5;
 
 /// The tags of `Action` and `Leg`, and of `Reference`.
 const TRANSFER_TAG: u8 = 0;
@@ -37,8 +43,20 @@ const SINGLE_SIGNATURE_TAG: u8 = 0;
 type ChainPrefix = [u8; 4];
 type AddressBytes = [u8; 32];
 
+/// The reason why a compact batch has no canonical bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ExpansionError {
+    Malformed,
+    /// This node has no account for one of its short paths.
+    UnknownAccount,
+}
+
 /// Returns the compact encoding of `batch`, or `None` if that would exceed [`MAX_EXPANSION_FACTOR`].
-pub(crate) fn compact_batch(batch: &Batch) -> Option<Vec<u8>> {
+/// `abbreviate_addresses` returns one result for each address.
+pub(crate) fn compact_batch(
+    batch: &Batch,
+    abbreviate_addresses: impl FnOnce(&[Address]) -> Vec<Option<ShortPath>>,
+) -> Option<Vec<u8>> {
     let entries = batch.get_entries();
     let mut encoder = Encoder {
         buffers: Buffers { input: batch.as_bytes(), output: Vec::with_capacity(batch.as_bytes().len()) },
@@ -67,15 +85,26 @@ pub(crate) fn compact_batch(batch: &Batch) -> Option<Vec<u8>> {
             }
         }
     }
-    let compact = encoder.buffers.output;
+    let addresses = Vec::from_iter(encoder.addresses.iter().map(|bytes| Address(**bytes)));
+    let mut buffers = Buffers { input: &[], output: Vec::with_capacity(batch.as_bytes().len()) };
+    write_address_table(&mut buffers, &addresses, &abbreviate_addresses(&addresses));
+    let mut compact = buffers.output;
+    compact.extend_from_slice(&encoder.buffers.output);
     (batch.as_bytes().len() <= MAX_EXPANSION_FACTOR * compact.len()).then_some(compact)
 }
 
-/// Returns the bytes that the untrusted `compact` encodes, or `None` if it is malformed. They still have to be decoded.
-pub(crate) fn expand_batch(compact: &[u8]) -> Option<Vec<u8>> {
+/// Returns the bytes that the untrusted `compact` encodes, with the accounts of `state`. They still have to be decoded, and
+/// a short path can have resolved to the wrong address.
+pub(crate) fn expand_batch(compact: &[u8], state: Option<&FinalizedState>) -> Result<Vec<u8>, ExpansionError> {
     let max_size = MAX_BATCH_SIZE.min(MAX_EXPANSION_FACTOR * compact.len());
-    let buffers = Buffers { input: compact, output: Vec::with_capacity(max_size.min(2 * compact.len())) };
-    let mut decoder = Decoder { buffers, addresses: Vec::new(), max_size };
+    let mut buffers = Buffers { input: compact, output: Vec::new() };
+    let addresses = read_address_table(&mut buffers, state)?;
+    buffers.output.reserve(max_size.min(2 * compact.len()));
+    expand_transactions(Decoder { buffers, addresses, used_address_count: 0, max_size })
+        .ok_or(ExpansionError::Malformed)
+}
+
+fn expand_transactions(mut decoder: Decoder) -> Option<Vec<u8>> {
     decoder.buffers.copy_bytes(size_of::<u32>())?;
     let chain_prefix = *decoder.buffers.take_array()?;
     let mut time_ms = 0;
@@ -88,7 +117,7 @@ pub(crate) fn expand_batch(compact: &[u8]) -> Option<Vec<u8>> {
     let mut bytes = decoder.buffers.output;
     // The pool keeps this allocation for as long as the batch.
     bytes.shrink_to_fit();
-    (bytes.len() <= max_size).then_some(bytes)
+    (bytes.len() <= decoder.max_size).then_some(bytes)
 }
 
 /// Converts one transaction, and returns its `valid_until_ms`. It returns `None` for any transaction other than a
@@ -156,7 +185,7 @@ trait Converter<'a> {
 
 struct Encoder<'a> {
     buffers: Buffers<'a>,
-    /// The addresses that the output has in full.
+    /// The address table.
     addresses: Vec<&'a AddressBytes>,
     /// One more than the index of each of `addresses`.
     address_numbers: HashMap<&'a AddressBytes, u64>,
@@ -179,7 +208,6 @@ impl<'a> Converter<'a> for Encoder<'a> {
                 self.addresses.push(address);
                 entry.insert(self.addresses.len() as u64);
                 self.buffers.write_varint(0);
-                self.buffers.output.extend_from_slice(address);
             }
         }
         Some(())
@@ -197,8 +225,9 @@ impl<'a> Converter<'a> for Encoder<'a> {
 
 struct Decoder<'a> {
     buffers: Buffers<'a>,
-    /// The addresses that the input has had in full.
-    addresses: Vec<&'a AddressBytes>,
+    /// The address table, and the number of its addresses that the input has used.
+    addresses: Vec<Address>,
+    used_address_count: usize,
     max_size: usize,
 }
 
@@ -215,13 +244,12 @@ impl<'a> Converter<'a> for Decoder<'a> {
     fn convert_address(&mut self) -> Option<()> {
         let address = match self.buffers.take_varint()? {
             0 => {
-                let address = self.buffers.take_array()?;
-                self.addresses.push(address);
-                address
+                self.used_address_count += 1;
+                self.addresses.get(self.used_address_count - 1)?
             }
             number => self.addresses.get(usize::try_from(number - 1).ok()?)?,
         };
-        self.buffers.output.extend_from_slice(address);
+        self.buffers.output.extend_from_slice(&address.0);
         // Every transaction and every leg has an address, so this bounds the output of all loops.
         (self.buffers.output.len() <= self.max_size).then_some(())
     }

@@ -8,6 +8,14 @@ use super::*;
 
 const TIME_MS: u64 = 1_800_000_000_000;
 
+fn compact_without_state(batch: &Batch) -> Option<Vec<u8>> {
+    compact_batch(batch, |addresses| vec![None; addresses.len()])
+}
+
+fn expand_without_state(compact: &[u8]) -> Option<Vec<u8>> {
+    expand_batch(compact, None).ok()
+}
+
 fn build_transfer(recipient_byte: u8, amount: u64, reference: Reference) -> Transfer {
     let recipient = Address([recipient_byte; 32]);
     Transfer { recipient, lane: Lane(3), asset: AssetId(1), amount: Amount(amount), reference }
@@ -48,7 +56,7 @@ fn build_mixed_batch() -> Batch {
 #[test]
 fn every_kind_of_transaction_expands_to_its_canonical_bytes() {
     let batch = build_mixed_batch();
-    assert_eq!(expand_batch(&compact_batch(&batch).unwrap()).unwrap(), batch.as_bytes());
+    assert_eq!(expand_without_state(&compact_without_state(&batch).unwrap()).unwrap(), batch.as_bytes());
 }
 
 #[test]
@@ -61,19 +69,23 @@ fn payment_between_known_addresses_keeps_little_more_than_its_random_bytes() {
         [(Action::Transfer(transfer), [163, 82]), (Compound::new(Some(key), vec![leg]).into(), [195, 103])]
     {
         let [short, long] = [1, 2].map(|count| build_batch(vec![sign_action(0, TIME_MS, action.clone()); count]));
-        let compact_size = compact_batch(&long).unwrap().len() - compact_batch(&short).unwrap().len();
+        let compact_size = compact_without_state(&long).unwrap().len() - compact_without_state(&short).unwrap().len();
         assert_eq!([long.as_bytes().len() - short.as_bytes().len(), compact_size], expected_sizes);
     }
 }
 
 #[test]
 fn damaged_input_causes_no_panic_and_no_prefix_is_a_batch() {
-    let compact = compact_batch(&build_mixed_batch()).unwrap();
+    let compact = compact_without_state(&build_mixed_batch()).unwrap();
     for index in 0..compact.len() {
-        assert!(expand_batch(&compact[..index]).is_none_or(|bytes| Batch::decode(&ChainId::ZERO, bytes).is_err()));
+        assert!(
+            expand_without_state(&compact[..index]).is_none_or(|bytes| Batch::decode(&ChainId::ZERO, bytes).is_err())
+        );
         for byte in [0, 1, 3, 0x7f, 0x80, 0xff] {
             let damaged = [&compact[..index], &[byte], &compact[index + 1..]].concat();
-            assert!(expand_batch(&damaged).is_none_or(|bytes| bytes.len() <= MAX_EXPANSION_FACTOR * damaged.len()));
+            assert!(
+                expand_without_state(&damaged).is_none_or(|bytes| bytes.len() <= MAX_EXPANSION_FACTOR * damaged.len())
+            );
         }
     }
 }
@@ -84,17 +96,17 @@ fn batch_that_would_expand_too_much_is_neither_compacted_nor_expanded() {
         let legs = vec![Leg::Transfer(build_transfer(7, 1, Reference::None)); count];
         build_batch([sign_action(0, TIME_MS, Compound::new(None, legs))])
     };
-    assert_eq!(compact_batch(&build_legs(60)), None);
+    assert_eq!(compact_without_state(&build_legs(60)), None);
 
     // These are the bytes that the encoder has refused: the same leg 58 more times, and the new leg count.
-    let compact = compact_batch(&build_legs(2)).unwrap();
+    let compact = compact_without_state(&build_legs(2)).unwrap();
     let (start, signature) = compact.split_at(compact.len() - 64);
     let repeated_leg = &start[start.len() - 6..];
-    let count_index = start.len() - 2 * repeated_leg.len() - size_of::<AddressBytes>() - 1;
+    let count_index = start.len() - 2 * repeated_leg.len() - 1;
     let expand_legs = |count: usize| {
         let mut bytes = [start, &repeated_leg.repeat(count - 2), signature].concat();
         bytes[count_index] = 2 * count as u8;
-        expand_batch(&bytes)
+        expand_without_state(&bytes)
     };
     // The signature is that of two legs, so only the IDs are equal.
     let expanded = Batch::decode(&ChainId::ZERO, expand_legs(5).unwrap()).unwrap();

@@ -14,6 +14,7 @@ use tilbury_fetch::PeerInfo;
 use tilbury_types::{Batch, Hash, NetworkKey};
 
 use super::delivery_limit::{DeliveryLimit, Departure};
+use super::relay_loads::RelayLoads;
 use crate::environment::Environment;
 use crate::gossip::Gossip;
 use crate::pool::BatchPool;
@@ -51,6 +52,7 @@ struct AwaitedEcho {
 #[derive(Debug, Default)]
 pub(super) struct Relays {
     pub(super) limit: DeliveryLimit,
+    pub(super) loads: RelayLoads,
     awaited: Vec<AwaitedEcho>,
     /// The batches that wait for `limit` before they are sent again, each with the number of its attempts.
     retries: VecDeque<(Arc<Batch>, u8)>,
@@ -112,17 +114,20 @@ impl Relays {
         }
     }
 
-    /// Sends `batch` to a random one of the best seats, or to all peers if no seat is connected.
+    /// Sends `batch` to a random one of the best relays, or to all peers if no seat is connected.
     fn send_through_relay(&mut self, environment: &mut Environment, batch: &Arc<Batch>, attempt_count: u8) {
-        let estimate_delay_us = |peer: &PeerInfo| {
-            let awaited_count = self.awaited.iter().filter(|echo| echo.relay == peer.key).count() as u64;
-            Some((peer.round_trip_us? / 2 + awaited_count * self.usual_delay_us, peer.key))
-        };
-        let mut relays =
-            Vec::from_iter(environment.peers.iter().filter(|it| it.is_seated()).filter_map(estimate_delay_us));
-        if relays.iter().any(|(_, relay)| !self.excluded.contains_key(relay)) {
-            relays.retain(|(_, relay)| !self.excluded.contains_key(relay));
+        let list_awaited = |relay: NetworkKey| self.awaited.iter().filter(move |echo| echo.relay == relay);
+        let mut peers = self.loads.list_relays(environment);
+        peers.retain(|peer| peer.round_trip_us.is_some());
+        if peers.iter().any(|peer| !self.excluded.contains_key(&peer.key)) {
+            peers.retain(|peer| !self.excluded.contains_key(&peer.key));
         }
+        let count_awaited = |relay: &NetworkKey| list_awaited(*relay).map(|echo| echo.batch.get_weight()).sum();
+        self.loads.remove_overloaded(environment, &mut peers, count_awaited);
+        let estimate_delay_us = |peer: &PeerInfo| {
+            Some((peer.round_trip_us? / 2 + list_awaited(peer.key).count() as u64 * self.usual_delay_us, peer.key))
+        };
+        let mut relays = Vec::from_iter(peers.into_iter().filter_map(estimate_delay_us));
         let max_delay_us = relays.iter().min().map_or(0, |(delay_us, _)| delay_us + TOLERANCE_US);
         relays.retain(|(delay_us, _)| *delay_us <= max_delay_us);
         match relays.choose(&mut environment.random) {

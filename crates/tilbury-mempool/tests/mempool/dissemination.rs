@@ -164,7 +164,7 @@ fn quota_of_served_bytes_is_separate_for_each_peer() {
 #[test]
 fn request_above_the_size_of_a_block_is_malformed() {
     let payload = Gossip::BatchRequest(vec![Hash::ZERO; 2049]).encode();
-    assert_eq!(Gossip::decode(&CHAIN_ID, &payload), Err(GossipError::TooManyDigests(2049)));
+    assert_eq!(Gossip::decode(&CHAIN_ID, None, &payload), Err(GossipError::TooManyDigests(2049)));
 }
 
 #[test]

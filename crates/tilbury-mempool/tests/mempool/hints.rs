@@ -5,7 +5,9 @@ use std::sync::Arc;
 use tilbury_fetch::PeerInfo;
 use tilbury_ledger::fixture::GenesisBuilder;
 use tilbury_mempool::{EntryList, Gossip, GossipError, Hint, ListVerdict, MempoolEffect, MempoolInput, Verifier};
-use tilbury_types::{Allocation, Batch, Genesis, Operation, OperationError, PROTOCOL_VERSION_5, PeerVersion, Stake};
+use tilbury_types::{
+    Allocation, Batch, Genesis, Operation, OperationError, PROTOCOL_VERSION_5, PeerVersion, Slot, Stake,
+};
 
 use crate::node::*;
 
@@ -15,7 +17,7 @@ fn start_mixed_validator(genesis: &(Genesis, Vec<Allocation>)) -> Node {
     let build_peer = |index| PeerInfo {
         key: get_peer(index),
         stake: Stake(u64::from(index < 4)),
-        round_trip_us: Some(0),
+        round_trip_us: Some(index.into()),
         version: if index == 1 { PeerVersion(PROTOCOL_VERSION_5) } else { PeerVersion::LATEST },
     };
     node.submit_input(MempoolInput::Peers((0..6).map(build_peer).collect()));
@@ -56,9 +58,11 @@ fn relay_sends_compact_batches_only_under_load_to_new_peers_and_hints_only_to_se
     for start in 0..(30 * SLOT_MS as usize).div_ceil(2000) {
         node.receive_batch(0, &to_batch(&entries[start..][..2000]));
     }
+    node.submit_input(MempoolInput::NextProposers(vec![(Slot(1), get_peer(0))]));
     node.receive_message(4, Gossip::RelayRequest(second.clone()));
     let expected = [
-        ([0, 2, 3].map(get_peer).to_vec(), Gossip::CompactBatch(second.clone(), create_hints(&second))),
+        // The proposer comes first, and then the most distant seat.
+        ([0, 3, 2].map(get_peer).to_vec(), Gossip::CompactBatch(second.clone(), create_hints(&second))),
         ([4, 5].map(get_peer).to_vec(), Gossip::CompactBatch(second.clone(), Vec::new())),
         (vec![get_peer(1)], Gossip::Batch(second)),
     ];
@@ -99,6 +103,6 @@ fn message_needs_one_hint_per_signature() {
     for hint_count in [1, 3] {
         let payload = Gossip::CompactBatch(batch.clone(), vec![Hint::NONE; hint_count]).encode();
         let expected = GossipError::HintCount { hint_count, signature_count: 2 };
-        assert_eq!(Gossip::decode(&CHAIN_ID, &payload), Err(expected));
+        assert_eq!(Gossip::decode(&CHAIN_ID, None, &payload), Err(expected));
     }
 }

@@ -101,6 +101,8 @@ pub(crate) struct Node {
     pub(crate) sent: Vec<(Vec<NetworkKey>, Gossip)>,
     /// The probes and capacity reports, which `sent` omits.
     pub(crate) periodic_messages: Vec<Gossip>,
+    /// The encodings of all sent messages.
+    pub(crate) payloads: Vec<Vec<u8>>,
     pub(crate) fetch_inputs: Vec<FetchInput>,
     /// The effects of all other kinds.
     pub(crate) effects: Vec<MempoolEffect>,
@@ -140,6 +142,7 @@ impl Node {
             job_count,
             sent,
             periodic_messages,
+            payloads: Vec::new(),
             fetch_inputs,
             effects,
         };
@@ -162,7 +165,10 @@ impl Node {
                 (MempoolEffect::Verify(job), Some(held_jobs)) => held_jobs.push(job),
                 (MempoolEffect::Verify(job), None) => self.run_job(job),
                 (MempoolEffect::Send(outbound), _) => {
-                    match Gossip::decode(&self.chain_id, &outbound.payload).unwrap() {
+                    self.payloads.push(outbound.payload.to_vec());
+                    match Gossip::decode(&self.chain_id, Some(self.mempool.get_finalized_state()), &outbound.payload)
+                        .unwrap()
+                    {
                         message @ (Gossip::Probe(_) | Gossip::Capacity(_)) => self.periodic_messages.push(message),
                         Gossip::RelayRequest(batch) if self.has_timely_relays => {
                             echoes.push(MempoolInput::Received(outbound.to[0], Gossip::Batch(batch.clone())));

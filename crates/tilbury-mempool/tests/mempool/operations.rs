@@ -86,7 +86,7 @@ fn evidence_with_unregistered_keys_costs_no_verification_from_a_peer_or_in_a_blo
     node.submit_input(MempoolInput::Executed { executed, busy_us: 1 });
     assert!(matches!((node.job_count, node.effects.last()), (0, Some(MempoolEffect::Valid(_)))));
     let payload = Gossip::Operation(Box::new(build_unregistered_evidence(513))).encode();
-    assert_eq!(Gossip::decode(&CHAIN_ID, &payload), Err(GossipError::TooManyKeys(1026)));
+    assert_eq!(Gossip::decode(&CHAIN_ID, None, &payload), Err(GossipError::TooManyKeys(1026)));
 }
 
 #[test]

@@ -26,7 +26,7 @@ use crate::supervisor::Supervisor;
 use crate::sync::{SyncRunner, build_sync_config};
 use crate::trace::TraceFile;
 use crate::transport::{LoadingInbound, start_transport};
-use crate::view::NodeView;
+use crate::view::{NodeView, SharedState};
 use crate::workers::{LedgerWorker, SnapshotWorker, StorageWorker, Workers, get_verifier_count};
 use crate::{
     ChainWriter, GatewayRole, NodeConfig, NodeError, NodeHandle, ReceiptExport, TerminalAccess, TraceEvent, admin,
@@ -74,8 +74,16 @@ pub(crate) async fn start_with_recovery(
     let (supervisor, faults) = (Supervisor::new(), InjectedFaults::default());
     let stop_guard = supervisor.stop_token.clone().drop_guard();
     let mesh = Mesh::new(&config, &genesis, recovery.is_some());
-    let (network, peer_receipts, inbound) =
-        start_transport(&supervisor, &config.network, mesh.build_filter(), chain_id, &network_key, vote_key.as_ref())?;
+    let state = SharedState::default();
+    let (network, peer_receipts, inbound) = start_transport(
+        &supervisor,
+        &config.network,
+        mesh.build_filter(),
+        chain_id,
+        &network_key,
+        vote_key.as_ref(),
+        state.clone(),
+    )?;
     let terminal_access = TerminalAccess::read_config(config.admin.listen_address, config.admin.token_file.as_deref())?;
     let admin_listener = admin::bind_listener(config.admin.listen_address).await?;
 
@@ -118,8 +126,14 @@ pub(crate) async fn start_with_recovery(
         tracing::info!(%trusted_height, "the node signs and serves nothing until it has reached its trusted block");
     }
     let is_mesh_closed = config.has_closed_mesh(&genesis);
-    let view =
-        Arc::new(NodeView::new(genesis, &finalized, trusted_height, network_key.get_network_key(), public_vote_key));
+    let view = Arc::new(NodeView::new(
+        genesis,
+        &finalized,
+        trusted_height,
+        network_key.get_network_key(),
+        public_vote_key,
+        state,
+    ));
     let (submitter, client_requests) = Submitter::create_channel();
     let events = EventSender { events, stop_token: supervisor.stop_token.clone() };
     let stores = writer.stores.clone();

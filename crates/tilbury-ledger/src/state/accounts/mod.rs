@@ -8,6 +8,7 @@ mod paged_list;
 mod path;
 mod rows;
 mod shard;
+mod short_paths;
 #[cfg(test)]
 mod tests;
 mod tree_reader;
@@ -20,8 +21,10 @@ use std::sync::Arc;
 
 use tilbury_types::Hash;
 
+pub use self::path::ShortPath;
 pub(crate) use self::path::{PathPrefix, SHARD_COUNT, compute_path_prefixes};
 use self::shard::{Shard, ShardVersion};
+pub use self::short_paths::AccountCutoff;
 pub(crate) use self::version::AccountsVersion;
 use self::working_set::WorkingShard;
 pub(crate) use self::working_set::{AccountIndex, AddressGroup, WorkingSet};

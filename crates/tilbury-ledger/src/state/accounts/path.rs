@@ -13,6 +13,10 @@ const KEY_DEPTH: usize = SHARD_DEPTH + 32;
 /// Number of paths that are computed together.
 const PATH_GROUP_LENGTH: usize = 1024;
 
+/// The first 40 bits of an account's path, by which a node can look up its address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShortPath(pub [u8; KEY_DEPTH / 8]);
+
 /// The first 64 bits of a path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct PathPrefix(u64);
@@ -25,6 +29,17 @@ impl PathPrefix {
 
     pub(crate) fn from_address(address: &Address) -> Self {
         Self::from_path(&compute_account_path(address))
+    }
+
+    /// The remaining bits are zero. No index depends on them.
+    #[inline]
+    pub(super) fn from_short_path(ShortPath(bytes): ShortPath) -> Self {
+        Self(u64::from_be_bytes(std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0))))
+    }
+
+    #[inline]
+    pub(super) fn to_short_path(self) -> ShortPath {
+        ShortPath(*self.0.to_be_bytes().first_chunk().expect("a short path is shorter than a prefix"))
     }
 
     #[inline]

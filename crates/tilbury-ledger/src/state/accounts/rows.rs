@@ -73,6 +73,12 @@ impl Rows {
         self.row_indices.find_index(prefix.compute_table_hash(), |_| true)
     }
 
+    /// Iterates over those of the first `row_count` rows that can have the short path of `prefix`, without reading them.
+    #[inline]
+    pub(super) fn iterate_candidate_rows(&self, prefix: PathPrefix, row_count: u32) -> impl Iterator<Item = u32> {
+        self.row_indices.iterate_candidates(prefix.compute_table_hash()).filter(move |index| *index < row_count)
+    }
+
     /// Reads the row `row_index` if there is one, for [`crate::parallel::warm_cache`].
     #[inline]
     pub(super) fn load_row(&self, row_index: u32) -> u64 {

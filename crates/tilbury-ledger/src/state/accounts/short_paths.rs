@@ -1,0 +1,119 @@
+//! Names an account by the first 40 bits of its path, which are the bits by which a shard's index finds its row.
+//!
+//! Two accounts can share those bits, and two nodes can know different accounts. So a resolved address is only a guess,
+//! which the caller must check against a digest.
+
+use std::sync::Arc;
+
+use parking_lot::RwLockReadGuard;
+use tilbury_types::Address;
+
+use super::path::{PathPrefix, SHARD_COUNT, ShortPath, compute_path_prefixes};
+use super::rows::Rows;
+use super::version::AccountsVersion;
+use crate::FinalizedState;
+use crate::parallel::{WARM_GROUP_LENGTH, warm_cache};
+
+/// The accounts that one finalized state has. It holds in later states of the same ledger, until a snapshot replaces that.
+#[derive(Clone, Debug)]
+pub struct AccountCutoff {
+    /// A shard appends its rows in the order of their creation.
+    row_counts: Arc<[u32; SHARD_COUNT]>,
+}
+
+/// The oldest account with some short path.
+struct Match {
+    address: Address,
+    row_index: u32,
+    is_unique: bool,
+}
+
+type RowsGuard<'a> = RwLockReadGuard<'a, Rows>;
+
+impl AccountsVersion {
+    /// Calls `report_match` with the match of each of `prefixes` in order. A shard for which `lock_rows` returns `None`
+    /// has no match.
+    fn find_matches<'a>(
+        &'a self,
+        prefixes: &[PathPrefix],
+        lock_rows: impl Fn(&'a parking_lot::RwLock<Rows>) -> Option<RowsGuard<'a>>,
+        mut report_match: impl FnMut(Option<Match>),
+    ) {
+        let mut lookups = Vec::with_capacity(WARM_GROUP_LENGTH);
+        for group in prefixes.chunks(WARM_GROUP_LENGTH) {
+            // A lock is an atomic operation, which would keep the cache misses around it from overlapping.
+            lookups.extend(group.iter().map(|prefix| (*prefix, lock_rows(&self.store[prefix.get_shard_index()].rows))));
+            let iterate_locked = || lookups.iter().filter_map(|(prefix, rows)| Some((*prefix, rows.as_ref()?)));
+            warm_cache(iterate_locked().map(|(prefix, rows)| rows.load_slot(prefix)));
+            let mut candidates = [(None, false); WARM_GROUP_LENGTH];
+            for ((prefix, rows), candidate) in lookups.iter().zip(&mut candidates) {
+                let Some(rows) = rows else { continue };
+                let mut row_indices = rows.iterate_candidate_rows(*prefix, self.get_row_count(*prefix));
+                *candidate = (row_indices.next(), row_indices.next().is_some());
+            }
+            let load_row = |((_, rows), (row_index, _)): (&(_, Option<RowsGuard>), (Option<u32>, _))| {
+                Some(rows.as_ref()?.load_row(row_index?))
+            };
+            warm_cache(lookups.iter().zip(candidates).filter_map(load_row));
+            for ((prefix, rows), (row_index, is_ambiguous)) in lookups.drain(..).zip(candidates) {
+                report_match(rows.zip(row_index).and_then(|(rows, row_index)| match is_ambiguous {
+                    false => Some(Match { address: rows.get_newest(row_index).address, row_index, is_unique: true }),
+                    true => self.compare_candidates(&rows, prefix),
+                }));
+            }
+        }
+    }
+
+    fn get_row_count(&self, prefix: PathPrefix) -> u32 {
+        self.shards[prefix.get_shard_index()].rows.row_count
+    }
+
+    /// The index keeps only a part of each hash, so several candidates are told apart by their paths.
+    #[cold]
+    fn compare_candidates(&self, rows: &Rows, prefix: PathPrefix) -> Option<Match> {
+        let has_short_path = |row_index: &u32| {
+            PathPrefix::from_address(&rows.get_newest(*row_index).address).to_short_path() == prefix.to_short_path()
+        };
+        let candidates = rows.iterate_candidate_rows(prefix, self.get_row_count(prefix));
+        let row_indices = Vec::from_iter(candidates.filter(has_short_path));
+        let row_index = *row_indices.iter().min()?;
+        Some(Match { address: rows.get_newest(row_index).address, row_index, is_unique: row_indices.len() == 1 })
+    }
+}
+
+impl FinalizedState {
+    /// Returns the accounts of this state, for [`Self::abbreviate_addresses`] on a later one.
+    pub fn get_account_cutoff(&self) -> AccountCutoff {
+        AccountCutoff { row_counts: Arc::new(self.state.accounts.shards.map(|shard| shard.rows.row_count)) }
+    }
+
+    /// Returns the short path of each of `addresses` whose account is within `cutoff`, and shares it with no other account.
+    ///
+    /// It never waits: an address gets `None` too while the ledger writes to its shard.
+    pub fn abbreviate_addresses(&self, addresses: &[Address], cutoff: &AccountCutoff) -> Vec<Option<ShortPath>> {
+        let prefixes = compute_path_prefixes(addresses.iter().copied());
+        let mut short_paths = Vec::with_capacity(addresses.len());
+        let report_match = |found: Option<Match>| {
+            let index = short_paths.len();
+            let row_count = cutoff.row_counts[prefixes[index].get_shard_index()];
+            let is_usable =
+                found.is_some_and(|it| it.is_unique && it.row_index < row_count && it.address == addresses[index]);
+            short_paths.push(is_usable.then(|| prefixes[index].to_short_path()));
+        };
+        self.state.accounts.find_matches(&prefixes, |rows| rows.try_read_recursive(), report_match);
+        short_paths
+    }
+
+    /// Returns the address of the oldest account with each of `short_paths`, so that a new account cannot take over the
+    /// short path of an old one. A path without an account gives `None`, or rarely the address of an unrelated account.
+    ///
+    /// It waits for no execution or hashing, only while the ledger stores one block's rows of a shard.
+    pub fn resolve_short_paths(&self, short_paths: &[ShortPath]) -> Vec<Option<Address>> {
+        let prefixes = Vec::from_iter(short_paths.iter().copied().map(PathPrefix::from_short_path));
+        let mut addresses = Vec::with_capacity(short_paths.len());
+        let report_match = |found: Option<Match>| addresses.push(found.map(|it| it.address));
+        // A group can lock one shard twice, and the ledger can queue for that lock in between.
+        self.state.accounts.find_matches(&prefixes, |rows| Some(rows.read_recursive()), report_match);
+        addresses
+    }
+}
