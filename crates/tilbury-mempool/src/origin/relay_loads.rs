@@ -1,15 +1,14 @@
-//! Which peers can relay, and how much each has relayed lately.
+//! How much each validator has relayed lately.
 //!
 //! A relay sends each batch to every node, so a gateway sees the work that all gateways give it without any report. The
 //! nearest relay is the fastest one until its upload fills. `journal/relay-spread.md` has the measurements.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tilbury_fetch::PeerInfo;
-use tilbury_ledger::FinalizedState;
 use tilbury_types::NetworkKey;
 
-use crate::environment::{Environment, MIN_HIGH_RATE};
+use crate::environment::Environment;
 
 /// Time in which a load decays to 1/e. A load is therefore the weight per this time.
 const DECAY_DURATION_US: f64 = 1_000_000.0;
@@ -24,19 +23,9 @@ pub(super) struct RelayLoads {
     /// The load of each peer at `time_us`.
     loads: BTreeMap<NetworkKey, f64>,
     time_us: u64,
-    /// The nodes of the seated and the electable validators. Anyone can make up a vote key, but these have a stake.
-    staked_keys: BTreeSet<NetworkKey>,
 }
 
 impl RelayLoads {
-    pub(super) fn record_state(&mut self, state: &FinalizedState) {
-        self.staked_keys = state.list_active_endpoints().iter().map(|endpoint| endpoint.network_key).collect();
-    }
-
-    fn is_validator(&self, peer: &PeerInfo) -> bool {
-        peer.is_seated() || self.staked_keys.contains(&peer.key)
-    }
-
     fn decay_loads(&mut self, now_us: u64) {
         // Unlike an exponential function, a division has the same result on every platform.
         let divisor = 1.0 + now_us.saturating_sub(self.time_us) as f64 / DECAY_DURATION_US;
@@ -49,28 +38,21 @@ impl RelayLoads {
 
     /// Records that `peer` has sent a batch of `weight`.
     pub(super) fn record_batch(&mut self, environment: &Environment, peer: &NetworkKey, weight: usize) {
-        if environment.find_peer(peer).is_some_and(|peer| self.is_validator(peer)) {
+        if environment.find_peer(peer).is_some_and(|peer| environment.is_active_validator(peer)) {
             self.decay_loads(environment.time.monotonic_us);
             *self.loads.entry(*peer).or_default() += weight as f64;
         }
     }
 
-    /// Returns the peers that may relay: the seats, and under a high load the standby validators too. A proposer among
-    /// the seats has its own batches one hop earlier.
-    pub(super) fn list_relays<'a>(&mut self, environment: &'a Environment) -> Vec<&'a PeerInfo> {
-        self.decay_loads(environment.time.monotonic_us);
-        let is_load_high = self.loads.values().sum::<f64>() >= MIN_HIGH_RATE as f64;
-        environment.peers.iter().filter(|peer| peer.is_seated() || is_load_high && self.is_validator(peer)).collect()
-    }
-
     /// Removes those of `relays` that have more than their share, which are never all. `count_awaited` returns the weight
     /// that this gateway has asked one to relay, and has not received from it.
     pub(super) fn remove_overloaded(
-        &self,
+        &mut self,
         environment: &Environment,
         relays: &mut Vec<&PeerInfo>,
         count_awaited: impl Fn(&NetworkKey) -> usize,
     ) {
+        self.decay_loads(environment.time.monotonic_us);
         let get_load = |peer: &PeerInfo| self.loads.get(&peer.key).unwrap_or(&0.0) + count_awaited(&peer.key) as f64;
         let mean_load = relays.iter().map(|peer| get_load(peer)).sum::<f64>() / relays.len() as f64;
         let max_load = (MIN_UPLOAD_LIMIT / environment.peers.len() as f64).max(MAX_LOAD_FACTOR * mean_load);

@@ -114,10 +114,11 @@ impl Relays {
         }
     }
 
-    /// Sends `batch` to a random one of the best relays, or to all peers if no seat is connected.
+    /// Sends `batch` to a random one of the best relays, or to all peers if no validator is connected.
     fn send_through_relay(&mut self, environment: &mut Environment, batch: &Arc<Batch>, attempt_count: u8) {
         let list_awaited = |relay: NetworkKey| self.awaited.iter().filter(move |echo| echo.relay == relay);
-        let mut peers = self.loads.list_relays(environment);
+        // A standby validator relays at every load, so that its connections have grown their windows when it gets a seat.
+        let mut peers = Vec::from_iter(environment.peers.iter().filter(|peer| environment.is_active_validator(peer)));
         peers.retain(|peer| peer.round_trip_us.is_some());
         if peers.iter().any(|peer| !self.excluded.contains_key(&peer.key)) {
             peers.retain(|peer| !self.excluded.contains_key(&peer.key));

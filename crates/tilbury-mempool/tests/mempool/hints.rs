@@ -44,7 +44,7 @@ impl Verifier for HintChecker {
 }
 
 #[test]
-fn relay_sends_compact_batches_only_under_load_to_new_peers_and_hints_only_to_seats() {
+fn relay_sends_compact_batches_only_under_load_to_new_peers_and_hints_only_to_validators() {
     // The pool of the other tests' chain is too small for the backlog of this one.
     let genesis = GenesisBuilder::new(4, 0, FUNDED_COUNT).build();
     let chain_id = genesis.0.compute_chain_id();
