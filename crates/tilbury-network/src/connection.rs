@@ -18,11 +18,17 @@ use crate::session::Session;
 use crate::shared::{ENDPOINT_EXCHANGE_INTERVAL, Shared};
 use crate::shared_stream::{MonitoredStream, SharedStream};
 use crate::tls::Stream;
+use crate::warm_up::warm_up_connection;
 
 /// Starts transferring frames on `streams`, which are in the order of [`Route::ALL`].
 pub(crate) fn start_session(shared: &Arc<Shared>, session: &Arc<Session>, streams: Vec<Stream>) {
     for (route, stream) in Route::ALL.into_iter().zip(streams) {
         tokio::spawn(run_connection(shared.clone(), session.clone(), route, stream));
+    }
+    if session.peer_version.decodes_version_6_messages() && session.restriction.is_none() {
+        tokio::spawn(
+            session.closed.clone().run_until_cancelled_owned(warm_up_connection(shared.clone(), session.clone())),
+        );
     }
 }
 
@@ -105,6 +111,8 @@ async fn read_frames(
                 let clock_difference_ms = decode::<i64>(&frame.payload)?.saturating_sub(shared.faults.read_clock_ms());
                 session.ping.lock().record_pong(frame.id, clock_difference_ms, now);
             }
+            FrameKind::Padding => session.send_frame(Route::Consensus, Frame::new_empty(FrameKind::PaddingReceived, 0)),
+            FrameKind::PaddingReceived => session.padding_received.notify_one(),
             FrameKind::Duplicate if !session.path.lock().reassembler.mark_delivered(frame.id) => {}
             FrameKind::Message | FrameKind::Duplicate => {
                 let size = frame.payload.len();

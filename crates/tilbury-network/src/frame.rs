@@ -56,16 +56,20 @@ pub(crate) enum FrameKind {
     Endpoints,
     /// A consensus message that also travels as datagrams with the same ID.
     Duplicate,
+    /// Bytes that only grow the connection's windows. Peers before protocol version 6 get neither this kind nor the next.
+    Padding,
+    /// Answers a `Padding`.
+    PaddingReceived,
 }
 
 impl FrameKind {
     /// Returns whether a frame of this kind with a payload of `size` bytes may travel on `route`.
     pub(crate) fn is_allowed(self, route: Route, size: usize) -> bool {
         match (self, route) {
-            (Self::Heartbeat, _) | (Self::Ping, Route::Consensus) => size == 0,
+            (Self::Heartbeat, _) | (Self::Ping | Self::PaddingReceived, Route::Consensus) => size == 0,
             (Self::Pong, Route::Consensus) => size == size_of::<i64>(),
             (Self::Message, Route::Consensus) => size <= MAX_CONSENSUS_MESSAGE_SIZE,
-            (Self::Message, Route::Bulk) => size <= MAX_BULK_MESSAGE_SIZE,
+            (Self::Message | Self::Padding, Route::Bulk) => size <= MAX_BULK_MESSAGE_SIZE,
             (Self::Duplicate, Route::Consensus) => size <= MAX_DATAGRAM_MESSAGE_SIZE,
             (Self::Message, Route::Sync) => size <= MAX_SYNC_MESSAGE_SIZE,
             (Self::Endpoints, Route::Sync) => size <= 4 + MAX_EXCHANGED_ENDPOINT_COUNT * (36 + MAX_ADDRESS_LENGTH),
@@ -133,6 +137,7 @@ mod tests {
             (Route::Consensus, FrameKind::Heartbeat, 0),
             (Route::Consensus, FrameKind::Message, MAX_CONSENSUS_MESSAGE_SIZE),
             (Route::Bulk, FrameKind::Message, MAX_BULK_MESSAGE_SIZE),
+            (Route::Bulk, FrameKind::Padding, MAX_BULK_MESSAGE_SIZE),
             (Route::Sync, FrameKind::Message, MAX_SYNC_MESSAGE_SIZE),
             (Route::Consensus, FrameKind::Duplicate, MAX_DATAGRAM_MESSAGE_SIZE),
         ] {
@@ -145,6 +150,6 @@ mod tests {
     fn refuses_unknown_kinds_and_kinds_of_other_routes() {
         let list_allowed_kinds =
             |route| (0..=u8::MAX).filter(|kind| decode_header(0, *kind, route).is_some()).collect::<Vec<_>>();
-        assert_eq!(Route::ALL.map(list_allowed_kinds), [vec![0, 1, 3, 5], vec![0, 3], vec![0, 3, 4]]);
+        assert_eq!(Route::ALL.map(list_allowed_kinds), [vec![0, 1, 3, 5, 7], vec![0, 3, 6], vec![0, 3, 4]]);
     }
 }

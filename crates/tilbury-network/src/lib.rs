@@ -34,6 +34,7 @@ mod tls;
 mod token_bucket;
 mod udp;
 mod version;
+mod warm_up;
 
 pub use address::{PeerAddressError, parse_peer_address};
 pub use bytes::Bytes;

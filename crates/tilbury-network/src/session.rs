@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tilbury_types::{NetworkKey, Priority};
+use tilbury_types::{NetworkKey, PeerVersion, Priority};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -106,6 +107,7 @@ pub(crate) struct Session {
     pub(crate) id: u64,
     pub(crate) peer: NetworkKey,
     pub(crate) process_key: NetworkKey,
+    pub(crate) peer_version: PeerVersion,
     pub(crate) hello: Vec<u8>,
     pub(crate) advertised_address: Option<String>,
     pub(crate) send_queues: [SendQueue; Route::COUNT],
@@ -113,6 +115,8 @@ pub(crate) struct Session {
     pub(crate) budget: Arc<ReceiveBudget>,
     pub(crate) path: Mutex<Path>,
     pub(crate) ping: Mutex<PingState>,
+    /// Notified when the peer has received this node's padding.
+    pub(crate) padding_received: Notify,
     pub(crate) closed: CancellationToken,
     /// See [`crate::PeerFilter::restriction`].
     pub(crate) restriction: Option<MessageCheck>,
@@ -135,6 +139,7 @@ pub(crate) struct Session {
 impl Session {
     pub(crate) fn new(
         SessionParameters { id, peer, introduction, path, is_replacement, handshake_duration }: SessionParameters,
+        peer_version: PeerVersion,
         restriction: Option<MessageCheck>,
         budget: Arc<ReceiveBudget>,
         closed: CancellationToken,
@@ -149,6 +154,7 @@ impl Session {
             id,
             peer,
             process_key: introduction.process_key,
+            peer_version,
             hello: introduction.hello,
             advertised_address: introduction.advertised_address.filter(|text| text.len() <= MAX_ADDRESS_LENGTH),
             send_queues: Route::ALL.map(create_queue),
@@ -156,6 +162,7 @@ impl Session {
             budget,
             path: Mutex::new(path),
             ping: Mutex::default(),
+            padding_received: Notify::new(),
             closed,
             restriction,
             attributes: parse_attributes(&introduction.version).map(String::from),
