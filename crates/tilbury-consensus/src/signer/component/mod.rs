@@ -80,9 +80,13 @@ impl Signer {
     pub fn new(config: SignerConfig, state: Option<SignerState>, now_us: u64) -> Self {
         let own_key = config.vote_key.as_ref().map(|key| key.get_public_key());
         let timeouts = SignerTimeouts::new(config.parameters.slot_duration_ms);
-        // A lost file can have recorded any extension. The wait for it prolongs the fence, by at most half a term.
+        // A lost file can have recorded any extension. The wait for it prolongs the fence, so a test network, whose
+        // terms can last a few seconds, waits for at most half a term.
         let term_us = (1000 * config.parameters.slot_duration_ms).saturating_mul(config.parameters.epoch_length);
-        let lease_extension = LeaseExtension::for_duration(timeouts.lease_us, term_us / 2);
+        let lease_extension = match config.is_test_network {
+            true => LeaseExtension::for_duration(timeouts.lease_us, term_us / 2),
+            false => LeaseExtension::MAX,
+        };
         let lost_state = SignerState { lease_extension, ..SignerState::new_fenced() };
         let state = own_key.map_or_else(SignerState::default, |_| state.unwrap_or(lost_state));
         let leases = match own_key {

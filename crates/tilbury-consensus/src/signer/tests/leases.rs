@@ -107,17 +107,16 @@ fn seat_that_has_lost_its_signer_file_grants_no_lease_and_stays_fenced_for_12_s(
     assert!(network.can_sign(0) && !network.operations.is_empty() && !has_extended_leases(&network));
 }
 
-/// A wait of 12 s would exceed the number of terms within which a fence must end.
 #[test]
-#[should_panic(expected = "known issue: the seat forgets an extended lease")]
-fn known_issue_lost_signer_file_forgets_an_extended_lease_if_terms_are_short() {
+fn seat_without_its_signer_file_assumes_the_longest_lease_even_if_terms_are_short() {
     let config = SignerConfig {
         chain_id: CHAIN_ID,
         parameters: ChainParameters { epoch_length: 16, ..ChainParameters::new(0, 4) },
+        is_test_network: false,
         vote_key: Some(derive_vote_key(0)),
         random_seed: [0; 32],
         signature_scheme: Arc::new(BlsScheme),
     };
     let extension = Signer::new(config, None, 0).get_state().lease_extension;
-    assert_eq!(extension, LeaseExtension::MAX, "known issue: the seat forgets an extended lease");
+    assert_eq!(extension, LeaseExtension::MAX);
 }

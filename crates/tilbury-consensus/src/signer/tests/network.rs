@@ -75,6 +75,7 @@ impl Network {
     fn build_signer(&self, index: usize, state: Option<SignerState>) -> Signer {
         let config = SignerConfig {
             chain_id: CHAIN_ID,
+            is_test_network: true,
             parameters: ChainParameters::new(0, 4),
             vote_key: Some(derive_vote_key(self.seat_indices[index])),
             random_seed: hash_value(Domain::Statement, &(index, self.now_ms)).0,
