@@ -17,6 +17,8 @@ Earlier attempts are in [validator-limits.md](validator-limits.md) and [bugs/](b
 | `mesh_is_open` | The default followed the other validators, and nobody had to be first | A validator's mesh is closed by default, except on a test network. The rule that followed the others, and its marker file, are deleted | Refusing to start without the key would reveal a missed upgrade step sooner, but a stored configuration must keep opening | An operator without the key must list its gateways |
 | `is_exported_as_an_original` | The export treated a missing `origin` file as an original | It uses the rule of `node --trust-block`: stored blocks without that file are unproven | Refusing the export: a failing machine may not start again | A quorum that moves straight from 0.4.0 needs `--trust-block` |
 | `c_library_of_the_release_profile` | Cargo sets the panic strategy per profile | A build that aborts refuses every call, and names the right profile | A compile error fails the workspace's release build. Unwinding in that profile would let a node continue after a panic | a constant condition |
+| `lost_signer_file_forgets` | A seat without its file waited at most half a term for a forgotten lease, which can last 12 s | It waits 12 s on every chain that is no test network | Limiting the leases to half a term: a chain with short terms then stops signing under long round trips, and `overload_only_slows_finality` failed. The full wait on test networks too [had failed](bugs/lost-signer-file-forgets-an-extended-lease.md). A ceremony that refuses short terms leaves existing chains exposed | none with the default term |
+| `replaced_index` | A denial named archived heights as searched, on the word of an index that no header protects | It names only the heights on the gateway's disk, as that of a key always did. The archive is still searched, and can only find | [Hashes or signatures of the shards](bugs/replaced-index-hides-a-receipt.md) need a new layout, and do not protect a new gateway. This option had lost while payers decided from denials | A payer of 0.5.0 cannot conclude `never_executed` for heights that are only archived |
 
 The redesign of the consumers has since deleted the mechanism of the first row.
 
@@ -28,20 +30,24 @@ that checkpoint. A retired quorum that forges a checkpoint produces the same byt
 
 ## Still open
 
-**`lost_signer_file_forgets`: an attempt failed.** A seat grants leases of up to 12 s, but waits at most half a term for a forgotten one. Limiting the leases to half a term too closes
-that gap by construction, in one line. But a chain with short terms then stops signing under long round trips: in `overload_only_slows_finality` nothing became final, and
-`lease_is_extended_only_once_the_signer_file_says_so` failed. The opposite, always waiting 12 s, [had already failed](bugs/lost-signer-file-forgets-an-extended-lease.md). The default term of 150 s is not affected.
-Two options remain: the full wait on every chain that is no test network, or a ceremony that refuses terms below 24 s there.
+**`damaged_segment_destroys_both`: the copy was measured, and lost.** `national-surge --accounts 500000` ran 12 s at 250,000/s on four seats, alternating, on a quiet machine with one disk of 1.3 GB/s.
 
-These have had no new attempt:
+| ms | with the link | with a copy |
+|---|--:|--:|
+| proposed to justified, median | 253; 243; 243 | 252; 258; 256 |
+| justified to final, median | 678; 671; 677 | 690; 694; 694 |
+| submit to verified, p99 | 2,299; 2,107; 2,088 | 2,269; 2,200; 2,173 |
 
-| issue | the next attempt |
-|---|---|
-| `damaged_segment_destroys_both` | Measure the copy again now that blocks are executed in parts. It doubles the disk traffic, and a vote waits for it |
-| `skips_the_blocks_of_a_silent_holder` | A paused and a lost holder give the same inputs, so the gateway must load the snapshot. It could keep its older snapshot, and execute the skipped blocks on a second ledger once a holder returns |
-| `replaced_index` | Once no payer acts on a denial, a denial can stop naming archived heights as searched |
-| `asset_file_is_not_authenticated` | Put the governance proof and its checkpoint into the file. The commands that read it are being rewritten |
-| `renewal_extends_a_handover` | Refuse to delegate twice to one key, which needs a record of the earlier delegations |
+So the copy costs about 27 ms on that disk. A block has 28 MB then, so it would cost 110 on a disk of 250 MB/s (calculated), out of a budget of 400. What it would protect is no confirmed data: a final block
+is on the disks of a quorum. The block in question is not final, and its loss matters only if no other node has stored it. The effect is then a halt, and the row has moved to that section.
+Writing batches when they are announced would take both writes off the path.
+
+**`renewal_extends_a_handover` has two executions with equal inputs.** In one, delegate A hands over to B for 90 days with 0.4.0 while it has one day left, and is renewed. In the other, A is renewed first, and then hands over
+until the same slot. Ed25519 is deterministic, so both give the same file, and the second must be accepted. The operator sees the same request for a renewal in both. A new form of signature would separate them, but terminals of 0.5.0 must keep verifying.
+Refusing every renewal needs a record that the operator's offline machine does not have for earlier delegations. Nothing was built.
+
+**`skips_the_blocks_of_a_silent_holder` has had no new attempt.** A paused and a lost holder give the same inputs, so the gateway must load the snapshot. It could keep its older snapshot, and execute the skipped blocks on a second ledger once a holder returns.
+With 100 million accounts, two ledgers do not fit into the target's 32 GB.
 
 A model that wrote none of these fixes read them, and found the replaced tests as strict. No test covers the threshold of a third in `has_claims_of_third`.
 
@@ -53,3 +59,5 @@ A model that wrote none of these fixes read them, and found the replaced tests a
 | `lost_block_index_above_every_snapshot_stops_the_node` | the same with a lost segment, and then a lost index that is rebuilt | the same |
 | `known_issue_isolated_node_reports...`, on the consensus engine | `isolated_gateway_is_not_caught_up_and_still_proves_its_payments`, on real processes | the fix is in what the node reports |
 | `known_issue_c_library_of_the_release_profile_aborts`, which read `Cargo.toml` | `aborting_build.c`, against the built library | the profile still aborts |
+| `known_issue_lost_signer_file_forgets...` | the same, on a chain that is no test network | a test network keeps the short wait |
+| `known_issue_replaced_index_hides_a_receipt` | the same accident, which shows the miss, and `denial_names_no_height_that_only_the_archive_has` | the fix is in what the gateway claims |

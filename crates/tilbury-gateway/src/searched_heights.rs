@@ -30,28 +30,19 @@ pub(crate) fn build_searched_header(heights: Option<HeightRange>) -> HeaderMap {
     headers
 }
 
-/// What a gateway lacked before a search. An import or a listing during the search adds heights that it may have missed.
+/// What a gateway lacked before a search. An import during the search adds heights that it may have missed.
 pub(crate) struct SearchStart {
     unstored_ranges: Vec<HeightRange>,
-    first_receipt_height: Height,
 }
 
 impl SearchStart {
     pub(crate) fn new(prover: &Prover) -> Self {
-        Self { first_receipt_height: prover.get_first_receipt_height(), unstored_ranges: prover.list_unstored_ranges() }
+        Self { unstored_ranges: prover.list_unstored_ranges() }
     }
 
-    /// Returns the height from which a search of the stores has read every block.
+    /// Returns the height from which a search of the stores has read every block. A denial names no other heights, even after
+    /// a search of the archive: no header protects its index, so a miss there is no evidence.
     pub(crate) fn get_first_stored_height(&self, prover: &Prover) -> Height {
         get_first_complete_height(&self.unstored_ranges).max(get_first_complete_height(&prover.list_unstored_ranges()))
-    }
-
-    /// Returns the height from which a search of the stores, and then of the archive, has read every block.
-    pub(crate) fn get_first_searched_height(&self, prover: &Prover) -> Height {
-        let (ranges, mut imported_ranges) = (prover.list_unstored_ranges(), self.unstored_ranges.clone());
-        imported_ranges.retain(|earlier| !ranges.iter().any(|range| contains_range(*range, *earlier)));
-        get_first_complete_height(&imported_ranges)
-            .max(self.first_receipt_height)
-            .max(prover.get_first_receipt_height())
     }
 }

@@ -148,7 +148,7 @@ async fn prove_receipt(
             prover.read_receipts(&state.queues.selector_reads, move |_, tip| encode_proof(&tip, block)).await
         }
         None => {
-            let first_height = start.get_first_searched_height(prover).max(from_height).max(unconfirmed_height.next());
+            let first_height = start.get_first_stored_height(prover).max(from_height).max(unconfirmed_height.next());
             let message = format!("heights {first_height} to {last_height} have no receipt for {selector}");
             let heights = HeightRange { first_height, last_height };
             Err(Failure(ApiError::new(ErrorCode::NotFound, message).with_searched_heights(heights)))

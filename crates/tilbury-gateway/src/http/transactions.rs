@@ -60,7 +60,7 @@ async fn find_transactions(
     from_height: Height,
     reports_queued: bool,
 ) -> Result<(Vec<Outcome>, HeightRange)> {
-    let (start, has_keys) = (SearchStart::new(&state.prover), matches!(selectors[..], [ReceiptSelector::Key(_), ..]));
+    let start = SearchStart::new(&state.prover);
     // A block leaves this list only after it is final, so reading the list first cannot miss it.
     let pending_blocks = state.prover.tips.pending_blocks.borrow().clone();
     let outcomes = state.prover.read_receipts(&state.queues.lookup_reads, move |reader, tip| {
@@ -104,9 +104,7 @@ async fn find_transactions(
             *outcome = Outcome::Final(block.height, Box::new(block.receipts.remove(0).receipt));
         }
     }
-    let get_first_height =
-        if has_keys { SearchStart::get_first_stored_height } else { SearchStart::get_first_searched_height };
-    let first_height = get_first_height(&start, &state.prover).max(from_height).max(confirmed.first_height);
+    let first_height = start.get_first_stored_height(&state.prover).max(from_height).max(confirmed.first_height);
     Ok((outcomes, HeightRange { first_height, ..confirmed }))
 }
 

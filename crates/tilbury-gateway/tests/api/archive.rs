@@ -144,6 +144,22 @@ async fn pruned_receipts_are_served_from_the_archive() {
     assert_eq!(look_up(129, vec![TransactionId::ZERO; 33]).await, Ok(vec![TransactionState::Unknown; 33]));
 }
 
+/// A replaced index gives the same miss as an absent receipt.
+#[tokio::test]
+async fn denial_names_no_height_that_only_the_archive_has() {
+    let directory = create_directory();
+    let chain = start_pruned_chain(&directory).await;
+    let [proof_path, status_path] =
+        [paths::PAYMENT_PROOF, paths::TRANSACTION].map(|path| paths::fill_path(path, TransactionId::ZERO));
+    let denial = send_request(chain.build_get(&proof_path)).await.unwrap_err();
+    assert!(denial.searched_heights.is_some_and(|heights| heights.first_height > Height(120)), "{denial:?}");
+
+    let response = chain.build_get(&status_path).send().await.unwrap();
+    let heights = response.headers()[tilbury_api::SEARCHED_HEIGHTS_HEADER].to_str().unwrap();
+    let first_height: u64 = heights.split_once('-').unwrap().0.parse().unwrap();
+    assert!(first_height > 120, "{heights}");
+}
+
 #[tokio::test]
 async fn new_gateway_imports_the_archived_receipts_whose_keys_can_be_in_force() {
     let directory = create_directory();
