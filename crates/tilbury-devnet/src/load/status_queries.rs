@@ -14,8 +14,9 @@ use super::tracker::Tracker;
 use crate::clock::get_time_us;
 use crate::results::{Promise, compute_fingerprint};
 
-/// Number of concurrent queries of a shard. Each client verifies a certificate once per block.
-const CLIENT_COUNT: usize = 16;
+/// Number of concurrent queries of a shard. Each client verifies a certificate once per block. A query takes about 0.25 s,
+/// and each of ten shards has about 200 per second at 500,000 transfers per second.
+const CLIENT_COUNT: usize = 64;
 
 /// Runs the queries that `tracker` queues at the gateways of `pool`. It never returns.
 pub(super) async fn run_status_queries(tracker: Arc<Tracker>, pool: GatewayPool, light_client: LightClient) {
