@@ -65,6 +65,11 @@ mod tests {
     }
 
     #[test]
+    fn digests_are_those_of_sha2_for_every_last_byte_of_a_node_in_every_lane() {
+        check_lengths([65; 3 * 256]);
+    }
+
+    #[test]
     fn digests_are_those_of_sha2_for_adjacent_messages_of_different_lengths() {
         check_lengths(0..=400);
         // The padding needs a further block from 56 bytes on.

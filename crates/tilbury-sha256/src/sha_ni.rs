@@ -5,6 +5,8 @@ use std::arch::x86_64::{
     _mm_sha256msg2_epu32, _mm_sha256rnds2_epu32, _mm_shuffle_epi8, _mm_shuffle_epi32, _mm_unpackhi_epi64,
     _mm_unpacklo_epi64,
 };
+use std::array::from_fn;
+use std::sync::LazyLock;
 
 /// Number of interleaved messages. Two leave the SHA unit partly idle, and a fourth gains at most 6%.
 const LANE_COUNT: usize = 3;
@@ -35,7 +37,31 @@ const ROUND_CONSTANTS: [[u32; 4]; 16] = [
     [0x90be_fffa, 0xa450_6ceb, 0xbef9_a3f7, 0xc671_78f2],
 ];
 
+/// The length of a node of a Merkle tree: a domain byte and two hashes. Most messages are such nodes.
+const NODE_LENGTH: usize = BLOCK_SIZE + 1;
+
+/// For each last byte of a node, the message schedule of its second block, plus [`ROUND_CONSTANTS`].
+static NODE_SCHEDULES: LazyLock<Vec<Schedule>> = LazyLock::new(|| (0..=u8::MAX).map(compute_node_schedule).collect());
+
 type Block = [u8; BLOCK_SIZE];
+
+#[repr(align(64))]
+struct Schedule([[u32; 4]; 16]);
+
+/// Returns an item of [`NODE_SCHEDULES`] (section 6.2.2).
+fn compute_node_schedule(last_byte: u8) -> Schedule {
+    let mut words = [0; 64];
+    words[0] = u32::from_be_bytes([last_byte, 0x80, 0, 0]);
+    words[15] = 8 * NODE_LENGTH as u32;
+    for round in 16..words.len() {
+        let (early, late) = (words[round - 15], words[round - 2]);
+        words[round] = (early.rotate_right(7) ^ early.rotate_right(18) ^ (early >> 3))
+            .wrapping_add(late.rotate_right(17) ^ late.rotate_right(19) ^ (late >> 10))
+            .wrapping_add(words[round - 16])
+            .wrapping_add(words[round - 7]);
+    }
+    Schedule(from_fn(|step| from_fn(|index| words[4 * step + index].wrapping_add(ROUND_CONSTANTS[step][index]))))
+}
 
 /// The state in the layout of the instructions. Each name lists its words from the highest to the lowest.
 #[derive(Clone, Copy)]
@@ -102,15 +128,44 @@ fn encode_words(vector: __m128i) -> [u8; 16] {
     ((u128::from(high) << 64) | u128::from(low)).to_le_bytes()
 }
 
+impl State {
+    #[inline]
+    #[target_feature(enable = "sse4.1")]
+    fn new() -> Self {
+        let [a, b, c, d, e, f, g, h] = INITIAL_STATE;
+        Self { abef: load_words([f, e, b, a]), cdgh: load_words([h, g, d, c]) }
+    }
+
+    /// Runs four rounds. `sums` has their words of the message schedule, plus their constants.
+    #[inline]
+    #[target_feature(enable = "sha,sse4.1")]
+    fn run_rounds(&mut self, sums: __m128i) {
+        // After two rounds, the old `abef` is the new `cdgh`. So the two fields swap their roles twice.
+        self.cdgh = _mm_sha256rnds2_epu32(self.cdgh, self.abef, sums);
+        self.abef = _mm_sha256rnds2_epu32(self.abef, self.cdgh, _mm_shuffle_epi32::<0b1110>(sums));
+    }
+
+    #[inline]
+    #[target_feature(enable = "sse4.1")]
+    fn add_state(&mut self, other: Self) {
+        self.abef = _mm_add_epi32(self.abef, other.abef);
+        self.cdgh = _mm_add_epi32(self.cdgh, other.cdgh);
+    }
+
+    #[inline]
+    #[target_feature(enable = "sse4.1")]
+    fn write_digest(self, digest: &mut [u8; 32]) {
+        digest[..16].copy_from_slice(&encode_words(_mm_unpackhi_epi64(self.cdgh, self.abef)));
+        digest[16..].copy_from_slice(&encode_words(_mm_unpacklo_epi64(self.cdgh, self.abef)));
+    }
+}
+
 /// Runs the four rounds of step `STEP` in each lane. `schedules` has the next 16 words of each message schedule.
 #[inline]
 #[target_feature(enable = "sha,sse4.1")]
 fn run_step<const STEP: usize, const COUNT: usize>(states: &mut [State; COUNT], schedules: &mut [[__m128i; 4]; COUNT]) {
     for (state, schedule) in states.iter_mut().zip(schedules) {
-        let sums = _mm_add_epi32(schedule[STEP % 4], load_words(ROUND_CONSTANTS[STEP]));
-        // After two rounds, the old `abef` is the new `cdgh`. So the two fields swap their roles twice.
-        state.cdgh = _mm_sha256rnds2_epu32(state.cdgh, state.abef, sums);
-        state.abef = _mm_sha256rnds2_epu32(state.abef, state.cdgh, _mm_shuffle_epi32::<0b1110>(sums));
+        state.run_rounds(_mm_add_epi32(schedule[STEP % 4], load_words(ROUND_CONSTANTS[STEP])));
         // Replace the used words by those of four steps later (section 6.2.2).
         if STEP + 4 < ROUND_CONSTANTS.len() {
             let newest = schedule[(STEP + 3) % 4];
@@ -137,8 +192,7 @@ fn compress_blocks<const COUNT: usize>(states: &mut [State; COUNT], blocks: [&Bl
     }
     run_steps!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
     for (state, working_state) in states.iter_mut().zip(working_states) {
-        state.abef = _mm_add_epi32(state.abef, working_state.abef);
-        state.cdgh = _mm_add_epi32(state.cdgh, working_state.cdgh);
+        state.add_state(working_state);
     }
 }
 
@@ -150,15 +204,35 @@ fn hash_lanes<const COUNT: usize>(messages: [&[u8]; COUNT]) -> [[u8; 32]; COUNT]
     for (padded, message) in padded_messages.iter_mut().zip(messages) {
         padded.set_message(message);
     }
-    let [a, b, c, d, e, f, g, h] = INITIAL_STATE;
-    let mut states = [State { abef: load_words([f, e, b, a]), cdgh: load_words([h, g, d, c]) }; COUNT];
+    let mut states = [State::new(); COUNT];
     for index in 0..count_blocks(messages[0]) {
         compress_blocks(&mut states, padded_messages.each_ref().map(|padded| padded.get_block(index)));
     }
     let mut digests = [[0; 32]; COUNT];
-    for (digest, State { abef, cdgh }) in digests.iter_mut().zip(states) {
-        digest[..16].copy_from_slice(&encode_words(_mm_unpackhi_epi64(cdgh, abef)));
-        digest[16..].copy_from_slice(&encode_words(_mm_unpacklo_epi64(cdgh, abef)));
+    for (digest, state) in digests.iter_mut().zip(states) {
+        state.write_digest(digest);
+    }
+    digests
+}
+
+/// As [`hash_lanes`], but it neither pads nor expands the second blocks.
+#[inline]
+#[target_feature(enable = "sha,sse4.1")]
+fn hash_nodes(nodes: [&[u8; NODE_LENGTH]; LANE_COUNT]) -> [[u8; 32]; LANE_COUNT] {
+    let all_schedules = &*NODE_SCHEDULES;
+    let schedules = nodes.map(|node| &all_schedules[usize::from(node[BLOCK_SIZE])].0);
+    let mut states = [State::new(); LANE_COUNT];
+    compress_blocks(&mut states, nodes.map(|[first_block @ .., _]| first_block));
+    let mut working_states = states;
+    for step in 0..ROUND_CONSTANTS.len() {
+        for (state, schedule) in working_states.iter_mut().zip(schedules) {
+            state.run_rounds(load_words(schedule[step]));
+        }
+    }
+    let mut digests = [[0; 32]; LANE_COUNT];
+    for ((digest, mut state), working_state) in digests.iter_mut().zip(states).zip(working_states) {
+        state.add_state(working_state);
+        state.write_digest(digest);
     }
     digests
 }
@@ -166,7 +240,10 @@ fn hash_lanes<const COUNT: usize>(messages: [&[u8]; COUNT]) -> [[u8; 32]; COUNT]
 /// This function and the next are not generic, so that a debug build of the caller still uses this crate's optimized code.
 #[target_feature(enable = "sha,sse4.1")]
 fn hash_group(messages: [&[u8]; LANE_COUNT]) -> [[u8; 32]; LANE_COUNT] {
-    hash_lanes(messages)
+    match messages.map(TryInto::try_into) {
+        [Ok(first), Ok(second), Ok(third)] => hash_nodes([first, second, third]),
+        _ => hash_lanes(messages),
+    }
 }
 
 #[target_feature(enable = "sha,sse4.1")]
