@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use rusqlite::{Connection, OptionalExtension, params};
-use tilbury_types::{Amount, AssetId, Reference, Transfer};
+use tilbury_types::{Amount, AssetId, Transfer};
 
 use crate::database::access::open_shared_database;
 use crate::error::StorageError;
-use crate::payment::{ASSIGNMENT_REASON, Outcome, Payment, PaymentHandler};
+use crate::payment::{Outcome, Payment, PaymentHandler, parse_partner_address};
 use crate::sqlite::read_amount;
 use crate::tables::checksum::add_to_checksum;
 
@@ -41,16 +41,6 @@ impl Bridge {
         })?;
         Ok(balances.collect::<Result<_, _>>()?)
     }
-}
-
-/// Returns the partner address that `payment` names, or the reason to park it.
-pub(crate) fn parse_partner_address(payment: &Payment) -> Result<&str, &'static str> {
-    if payment.get_assigned_store().is_some() {
-        return Err(ASSIGNMENT_REASON);
-    }
-    let Reference::PartnerAddress(address) = &payment.transfer.reference else { return Err("no_partner_address") };
-    let is_valid = |address: &&str| !address.is_empty() && address.bytes().all(|byte| matches!(byte, b' '..=b'~'));
-    str::from_utf8(address.as_slice()).ok().filter(is_valid).ok_or("invalid_partner_address")
 }
 
 impl PaymentHandler for Bridge {

@@ -37,12 +37,12 @@ pub use database::listing::{
 };
 pub use database::{ConsumerDatabase, ConsumerSetup};
 pub use error::{ConsumerError, InvoiceError, PositionError, StorageError};
-pub use migrations::{UpgradeResult, has_earlier_consumer, replace_earlier_bridges, upgrade_database};
+pub use migrations::{UpgradeResult, has_earlier_consumer, replace_earlier_bridges, upgrade_database, upgrade_sink};
 pub use payment::{Completeness, Demand, LaneId, Outcome, Payment, PaymentHandler, PaymentRecord, Refund};
 pub use rusqlite;
 #[cfg(feature = "postgres")]
 pub use sink::PostgresLedger;
-pub use sink::{PaymentSink, SinkConsumer, SinkCursor, SinkError, SinkSetup, upgrade_sink};
+pub use sink::{PaymentSink, SinkConsumer, SinkCursor, SinkError, SinkSetup};
 pub use sqlite::is_database;
 pub use store_id::is_valid_store_id;
 pub use tables::checksum::add_to_checksum;

@@ -2,7 +2,9 @@
 
 use rusqlite::Connection;
 use tilbury_light::VerifiedReceipts;
-use tilbury_types::{Address, Amount, BlockId, ChainId, Lane, Receipt, ShortBytes, StoreId, TransactionId, Transfer};
+use tilbury_types::{
+    Address, Amount, BlockId, ChainId, Lane, Receipt, Reference, ShortBytes, StoreId, TransactionId, Transfer,
+};
 
 use crate::guard::Guard;
 
@@ -185,4 +187,14 @@ pub trait PaymentHandler {
     fn read_demand(&self, _database: &Connection) -> rusqlite::Result<Demand> {
         Ok(Demand { is_expecting: true, deadline_ms: None })
     }
+}
+
+/// Returns the partner address that `payment` names, or the reason to park it.
+pub(crate) fn parse_partner_address(payment: &Payment) -> Result<&str, &'static str> {
+    if payment.get_assigned_store().is_some() {
+        return Err(ASSIGNMENT_REASON);
+    }
+    let Reference::PartnerAddress(address) = &payment.transfer.reference else { return Err("no_partner_address") };
+    let is_valid = |address: &&str| !address.is_empty() && address.bytes().all(|byte| matches!(byte, b' '..=b'~'));
+    str::from_utf8(address.as_slice()).ok().filter(is_valid).ok_or("invalid_partner_address")
 }

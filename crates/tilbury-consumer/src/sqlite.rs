@@ -8,7 +8,6 @@ use std::cell::Cell;
 use std::fmt::Display;
 use std::ops::Deref;
 use std::path::Path;
-use std::time::Duration;
 
 use rusqlite::types::Type;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Row, Transaction, TransactionBehavior};
@@ -22,18 +21,12 @@ thread_local! {
     static WAITS_FOR_LOCKS: Cell<bool> = const { Cell::new(true) };
 }
 
-/// Changes a database from one format version to the next, inside an open transaction.
-pub(crate) type Migration = fn(&Connection) -> Result<(), StorageError>;
+/// The `application_id` in the header of a consumer's database.
+const APPLICATION_ID: i32 = 0x5449_4c43;
+/// The `user_version` of the format in which this release writes. Version 0 is the empty database.
+pub(crate) const FORMAT_VERSION: usize = 6;
 
-/// The identity and the history of one kind of database.
-pub(crate) struct DatabaseFormat {
-    /// The `application_id` in the file's header.
-    pub(crate) application_id: i32,
-    /// The migration at index `i` changes format version `i` to `i + 1`. Version 0 is the empty database.
-    pub(crate) migrations: &'static [Migration],
-}
-
-/// A connection to a database of a known kind.
+/// A connection to a consumer's database.
 pub(crate) struct Database(Connection);
 
 impl Deref for Database {
@@ -45,63 +38,45 @@ impl Deref for Database {
 }
 
 impl Database {
-    /// Opens or creates the database at `path`, and migrates it to the latest version of `format`.
-    /// `initialize` fills a new database, in the transaction of the migrations.
+    /// Opens the database at `path`, or creates it with `initialize`. One of an earlier release is refused, and stays unchanged.
     pub(crate) fn open_or_create(
         path: &Path,
-        format: &DatabaseFormat,
         initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
     ) -> Result<Self, StorageError> {
         // In an absolute path, SQLite gives no special meaning to a name such as `:memory:` or `file:name`.
         let absolute_path = std::path::absolute(path).map_err(StorageError::from_io(path))?;
         let database = Self::connect(&absolute_path, OpenFlags::SQLITE_OPEN_CREATE)?;
-        database.migrate_file(&absolute_path, format, initialize).map(|()| database)
+        let is_empty = read_format_version(&database)? == 0;
+        if !is_empty {
+            check_current_format(&database)?;
+        }
+        database.make_file_durable(&absolute_path)?;
+        if is_empty {
+            let transaction = begin_write(&database)?;
+            transaction.pragma_update(None, "application_id", APPLICATION_ID)?;
+            transaction.pragma_update(None, "user_version", FORMAT_VERSION)?;
+            initialize(&transaction)?;
+            transaction.commit()?;
+        }
+        Ok(database)
     }
 
-    /// Migrates this database, whose file is `path`, as [`Self::open_or_create`] does.
-    pub(crate) fn migrate_file(
-        &self,
-        path: &Path,
-        format: &DatabaseFormat,
-        initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
-    ) -> Result<(), StorageError> {
-        self.migrate_file_with(
-            path,
-            format,
-            |database, version| if version == 0 { initialize(database) } else { Ok(()) },
-        )
-    }
-
-    /// As [`Self::migrate_file`], and passes the previous format version to `finish`, in the transaction of the migrations.
-    pub(crate) fn migrate_file_with(
-        &self,
-        path: &Path,
-        format: &DatabaseFormat,
-        finish: impl FnOnce(&Connection, usize) -> Result<(), StorageError>,
-    ) -> Result<(), StorageError> {
-        read_format_version(self, format)?;
-        // Leaving write-ahead mode writes every page of the log to the database file, and syncs that file.
-        let mode: String = self.pragma_update_and_check(None, "journal_mode", "delete", |row| row.get(0))?;
-        check_field("journal_mode", mode.as_str(), "delete")?;
-        // The removal of the last commit's journal may not be durable yet.
-        tilbury_files::sync_parent(path).map_err(StorageError::from_io(path))?;
-        self.commit_migrations(format, finish)
-    }
-
-    /// Opens the existing database at `path` in any known version of `format`, and does not migrate it.
-    pub(crate) fn open_existing(path: &Path, format: &DatabaseFormat) -> Result<Self, StorageError> {
+    /// Opens the existing database at `path`, in the format of any release.
+    pub(crate) fn open_existing(path: &Path) -> Result<Self, StorageError> {
         let database = Self::connect_existing(path)?;
-        match read_format_version(&database, format)? {
+        match read_format_version(&database)? {
             0 => Err(StorageError::Corrupt("it has no tables")),
             _ => Ok(database),
         }
     }
 
-    /// Returns a copy in memory in the latest version of `format`. The original stays in its own version.
-    pub(crate) fn migrate_in_memory(&self, format: &DatabaseFormat) -> Result<Self, StorageError> {
-        let mut copy = Connection::open_in_memory()?;
-        rusqlite::backup::Backup::new(self, &mut copy)?.run_to_completion(i32::MAX, Duration::from_millis(10), None)?;
-        Self(copy).apply_migrations(format)
+    /// Ensures that the file `path` of this database alone has its last commit, and that this commit is durable.
+    pub(crate) fn make_file_durable(&self, path: &Path) -> Result<(), StorageError> {
+        // Leaving write-ahead mode writes every page of the log to the database file, and syncs that file.
+        let mode: String = self.pragma_update_and_check(None, "journal_mode", "delete", |row| row.get(0))?;
+        check_field("journal_mode", mode.as_str(), "delete")?;
+        // The removal of the last commit's journal may not be durable yet.
+        tilbury_files::sync_parent(path).map_err(StorageError::from_io(path))
     }
 
     /// Checks the structure of every page and the constraints of every row. It reads the whole file.
@@ -141,44 +116,32 @@ impl Database {
             result => Ok(result.map(|()| Self(connection))?),
         }
     }
-
-    fn apply_migrations(self, format: &DatabaseFormat) -> Result<Self, StorageError> {
-        self.commit_migrations(format, |_, _| Ok(())).map(|()| self)
-    }
-
-    fn commit_migrations(
-        &self,
-        format: &DatabaseFormat,
-        finish: impl FnOnce(&Connection, usize) -> Result<(), StorageError>,
-    ) -> Result<(), StorageError> {
-        let transaction = begin_write(self)?;
-        let version = read_format_version(&transaction, format)?;
-        for (next_version, apply_migration) in (1..).zip(format.migrations).skip(version) {
-            apply_migration(&transaction)?;
-            transaction.pragma_update(None, "user_version", next_version)?;
-        }
-        if version == 0 {
-            transaction.pragma_update(None, "application_id", format.application_id)?;
-        }
-        finish(&transaction, version)?;
-        Ok(transaction.commit()?)
-    }
 }
 
-/// Returns the format version of `database`, which must be empty or of the kind that `format` describes.
-fn read_format_version(database: &Connection, format: &DatabaseFormat) -> Result<usize, StorageError> {
+/// Returns the format version of `database`, which must be empty or a consumer's.
+pub(crate) fn read_format_version(database: &Connection) -> Result<usize, StorageError> {
     let query = "SELECT (SELECT count(*) = 0 FROM sqlite_schema), application_id, user_version \
                  FROM pragma_application_id, pragma_user_version";
     let (is_empty, application_id, version): (bool, i32, i64) = database.query_row(query, [], |row| row.try_into())?;
     if is_empty {
         return Ok(0);
     }
-    check_field("application_id", application_id, format.application_id)?;
-    let latest_version = format.migrations.len();
-    usize::try_from(version).ok().filter(|version| (1..=latest_version).contains(version)).ok_or_else(|| {
-        let (stored, expected) = (version.to_string(), format!("1 to {latest_version}"));
+    check_field("application_id", application_id, APPLICATION_ID)?;
+    usize::try_from(version).ok().filter(|version| (1..=FORMAT_VERSION).contains(version)).ok_or_else(|| {
+        let (stored, expected) = (version.to_string(), format!("1 to {FORMAT_VERSION}"));
         StorageError::Mismatch { name: "format version", stored, expected }
     })
+}
+
+/// Returns whether an earlier release has written `database`.
+pub(crate) fn has_old_format(database: &Connection) -> rusqlite::Result<bool> {
+    let version: usize = database.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    Ok(version < FORMAT_VERSION)
+}
+
+/// Fails unless `database` has the format in which this release writes.
+pub(crate) fn check_current_format(database: &Connection) -> Result<(), StorageError> {
+    if has_old_format(database)? { Err(StorageError::NeedsUpgrade) } else { Ok(()) }
 }
 
 /// Returns whether `path` is a database. SQLite reads the header itself, because closing another descriptor of a

@@ -9,15 +9,14 @@ use tilbury_light::LightClient;
 use tilbury_types::Address;
 
 use crate::error::{InvoiceError, StorageError};
-use crate::migrations::{FORMAT, check_current_format};
 use crate::payment::PaymentHandler;
-use crate::sqlite::{Database, begin_write, is_database, try_lock_file};
+use crate::sqlite::{Database, begin_write, check_current_format, is_database, try_lock_file};
 use crate::tables::consumer_row::{self, check_role, write_light_client};
 use crate::tables::recovery::record_recovery;
 
 /// As [`open_shared_database`], for any application.
 pub(crate) fn open_any_database(path: &Path) -> Result<Database, StorageError> {
-    Database::open_existing(path, &FORMAT)
+    Database::open_existing(path)
 }
 
 /// Opens the existing database of the application `H` without its lock, for access to the application's own tables.

@@ -10,9 +10,9 @@ use tilbury_client::GatewayPool;
 use tilbury_types::{Amount, AssetId, BlockId, Hash, Height, Receipt};
 
 use super::access::{commit_shared_write, open_any_database, open_shared_database, store_conflict};
+use super::reader::DatabaseReader;
 use crate::error::StorageError;
 use crate::guard::Guard;
-use crate::migrations::DatabaseReader;
 use crate::payment::{Outcome, Payment, PaymentHandler, PaymentRecord, Refund, sum_confirmed_refunds};
 use crate::queries::{RefundReceipts, create_query_client, fetch_refunds};
 use crate::sqlite::try_lock_file;

@@ -5,6 +5,7 @@
 
 pub(crate) mod access;
 pub(crate) mod listing;
+pub(crate) mod reader;
 pub(crate) mod run_lock;
 
 use std::path::Path;
@@ -18,7 +19,6 @@ use tilbury_types::{Address, Lane};
 
 use crate::error::{PositionError, StorageError};
 use crate::guard::Guard;
-use crate::migrations::{FORMAT, check_current_format, drop_obsolete_columns};
 use crate::payment::{LaneId, PaymentHandler};
 use crate::sqlite::{Database, begin_write, check_field, try_lock_file};
 use crate::store_id::generate_store_id;
@@ -29,7 +29,7 @@ use crate::tables::consumer_row::{
 };
 use crate::tables::invoices::{self, ProcessId};
 use crate::tables::ranges::{self, SKIPPED};
-use crate::tables::{recovery, refunds};
+use crate::tables::{SCHEMA, recovery, refunds};
 
 /// The initial state of a consumer.
 #[derive(Clone, Debug)]
@@ -66,17 +66,13 @@ impl ConsumerDatabase {
     /// role, chain, account, lane or operator key, or if it contradicts `setup.first_sequence`.
     pub fn open_or_create<H: PaymentHandler>(path: &Path, setup: &ConsumerSetup) -> Result<Self, StorageError> {
         let lock = try_lock_file(path)?;
-        match Database::open_existing(path, &FORMAT) {
-            // The file is missing, or has no tables.
-            Err(StorageError::Io { .. } | StorageError::Corrupt(_)) => {}
-            result => check_current_format(&*result?)?,
-        }
-        let connection = Database::open_or_create(path, &FORMAT, |database| {
+        let connection = Database::open_or_create(path, |database| {
+            database.execute_batch(SCHEMA)?;
             database.execute_batch(H::SCHEMA)?;
             let insert =
                 "INSERT INTO consumer (role, address, lane, next_sequence, light_client) VALUES (?, ?, ?, 1, ?)";
             database.execute(insert, params![H::ROLE, setup.address.0, setup.lane.0, setup.light_client.to_bytes()])?;
-            drop_obsolete_columns(database)
+            Ok(())
         })?;
         connection.check_pages()?;
         let transaction = begin_write(&connection)?;

@@ -1,4 +1,5 @@
-//! Converts what earlier releases stored. Every other module knows only the current format.
+//! Converts what earlier releases stored. Every other module knows only the current format, and only
+//! `DatabaseReader` calls this one.
 //!
 //! | format | release | files beside the database |
 //! |--:|---|---|
@@ -10,14 +11,15 @@
 
 mod claims;
 mod format;
-mod reader;
 mod side_files;
+mod sink;
 mod tables;
 mod upgrade;
 mod webhook_files;
 
 pub use claims::{has_earlier_consumer, replace_earlier_bridges};
-pub(crate) use format::{FORMAT, check_current_format};
-pub(crate) use reader::DatabaseReader;
-pub(crate) use tables::drop_obsolete_columns;
+#[cfg(test)]
+pub(crate) use format::MIGRATIONS;
+pub(crate) use format::convert_in_memory;
+pub use sink::upgrade_sink;
 pub use upgrade::{UpgradeResult, upgrade_database};

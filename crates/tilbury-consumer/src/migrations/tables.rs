@@ -206,7 +206,7 @@ pub(super) fn migrate_to_version_6(database: &Connection) -> Result<(), StorageE
 }
 
 /// Deletes what formats 2 to 5 stored to detect a restore. The conversion reads it first.
-pub(crate) fn drop_obsolete_columns(database: &Connection) -> Result<(), StorageError> {
+pub(super) fn drop_obsolete_columns(database: &Connection) -> Result<(), StorageError> {
     Ok(database.execute_batch(
         "DROP TABLE published_position;
         ALTER TABLE consumer_effects DROP COLUMN revision;

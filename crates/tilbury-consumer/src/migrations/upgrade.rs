@@ -5,12 +5,12 @@ use std::path::Path;
 use rusqlite::Connection;
 use tilbury_terminal::ownership::{Backlog, LaneStatus, Ownership};
 
-use super::format::{FORMAT, has_old_format};
+use super::format::commit_migrations;
 use super::side_files::{Markers, is_copied_file};
 use super::{tables, webhook_files};
 use crate::error::{PositionError, StorageError};
 use crate::payment::{LaneId, PaymentHandler};
-use crate::sqlite::{Database, try_lock_file};
+use crate::sqlite::{Database, has_old_format, try_lock_file};
 use crate::store_id::generate_store_id;
 use crate::tables::consumer_row::{
     check_role, read_lane_id, read_ownership, write_ownership, write_pending_first_sequence,
@@ -43,13 +43,14 @@ pub fn upgrade_database<H: PaymentHandler>(
     first_sequence: Option<u64>,
     marker_directory: Option<&Path>,
 ) -> Result<UpgradeResult, StorageError> {
-    let database = Database::open_existing(path, &FORMAT)?;
+    let database = Database::open_existing(path)?;
     let _lock = try_lock_file(path)?;
     database.check_pages()?;
     check_role::<H>(&database)?;
     if has_old_format(&database)? {
         let mut converted_markers = None;
-        database.migrate_file_with(path, &FORMAT, |transaction, previous_version| {
+        database.make_file_durable(path)?;
+        commit_migrations(&database, |transaction, previous_version| {
             let is_copied_file = is_copied_file(transaction, path, previous_version)?;
             if previous_version < 4 {
                 tables::infer_listed_skip(transaction, previous_version)?;
@@ -59,8 +60,7 @@ pub fn upgrade_database<H: PaymentHandler>(
             let later_sequence = markers.find_later_sequence(transaction)?.max(read_superseding_sequence(transaction)?);
             let is_marked_as_copy = transaction.prepare("SELECT 1 FROM consumer WHERE NOT is_confirmed")?.exists([])?;
             let copy_evidence = later_sequence.or((is_copied_file || is_marked_as_copy).then_some(1));
-            convert_position::<H>(transaction, copy_evidence, first_sequence)?;
-            tables::drop_obsolete_columns(transaction)
+            convert_position::<H>(transaction, copy_evidence, first_sequence)
         })?;
         converted_markers.iter().for_each(Markers::mark_upgraded);
         webhook_files::delete_position_file(path);

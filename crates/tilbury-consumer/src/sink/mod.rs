@@ -4,7 +4,7 @@
 //! process keeps only a trusted state. So any number of processes can feed one sink, each from any backup of its disk.
 
 mod consumer;
-mod interface;
+pub(crate) mod interface;
 #[cfg(feature = "postgres")]
 mod postgres;
 mod setup;
@@ -13,4 +13,4 @@ pub use consumer::SinkConsumer;
 pub use interface::{PaymentSink, SinkCursor, SinkError};
 #[cfg(feature = "postgres")]
 pub use postgres::PostgresLedger;
-pub use setup::{SinkSetup, upgrade_sink};
+pub use setup::SinkSetup;

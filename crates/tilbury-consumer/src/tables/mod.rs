@@ -8,3 +8,6 @@ pub(crate) mod ranges;
 pub(crate) mod records;
 pub(crate) mod recovery;
 pub(crate) mod refunds;
+
+/// The statements that create the tables of the current format.
+pub(crate) const SCHEMA: &str = include_str!("schema.sql");

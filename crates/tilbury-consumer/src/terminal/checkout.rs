@@ -15,10 +15,10 @@ use super::acceptance::{RefundCheck, check_unrefunded, correct_min_time_ms, is_r
 use super::handler::Terminal;
 use super::invoice_state::{InvoiceState, InvoiceStatus, find_invoice, read_state};
 use crate::database::access::{commit_shared_write, open_shared_database, store_conflict};
+use crate::database::reader::DatabaseReader;
 use crate::database::run_lock::is_consumer_running;
 use crate::error::{InvoiceError, StorageError};
 use crate::guard::Guard;
-use crate::migrations::DatabaseReader;
 use crate::payment::Payment;
 use crate::tables::audit_record::{
     read_audit_record, read_clock_error_ms, read_record_for_local_clock, request_later_audit,

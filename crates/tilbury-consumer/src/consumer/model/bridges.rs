@@ -19,8 +19,8 @@ use super::process::Process;
 use super::seeds::{DEFAULT_SEED_COUNT, assert_no_violation, create_directory};
 use crate::error::{PositionError, StorageError};
 use crate::guard::Guard;
-use crate::migrations::FORMAT;
-use crate::sqlite::{Database, DatabaseFormat};
+use crate::migrations::MIGRATIONS;
+use crate::sqlite::Database;
 use crate::{Bridge, Outcome, PaymentHandler, read_payment_records, upgrade_database};
 
 const STEP_COUNT: usize = 60;
@@ -53,8 +53,9 @@ struct Lane {
 
 /// Creates the database that a bridge of release 0.5.0 has at `path` before its first payment.
 fn create_old_database(chain: &Chain, path: &Path) {
-    let format = DatabaseFormat { migrations: &FORMAT.migrations[..5], ..FORMAT };
     let initialize = |database: &rusqlite::Connection| {
+        MIGRATIONS[..5].iter().try_for_each(|apply_migration| apply_migration(database))?;
+        database.pragma_update(None, "user_version", 5)?;
         database.execute_batch(Bridge::SCHEMA)?;
         let insert = "INSERT INTO consumer (role, address, lane, next_sequence, light_client, file_id) VALUES (?, ?, 0, 1, ?, ?)";
         let file_id = tilbury_files::read_file_id(path).unwrap();
@@ -64,7 +65,7 @@ fn create_old_database(chain: &Chain, path: &Path) {
         )?;
         Ok(())
     };
-    Database::open_or_create(path, &format, initialize).unwrap();
+    Database::open_or_create(path, initialize).unwrap();
 }
 
 impl Lane {

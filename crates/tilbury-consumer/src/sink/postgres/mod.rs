@@ -17,8 +17,7 @@ use tilbury_types::{BlockId, Height};
 use tokio_postgres::SimpleQueryRow;
 
 use super::interface::{PaymentSink, SinkCursor, SinkError};
-use crate::bridge::parse_partner_address;
-use crate::payment::{LaneId, Outcome, Payment};
+use crate::payment::{LaneId, Outcome, Payment, parse_partner_address};
 
 /// An SQL condition that is false during a restore, from before the triggers are dropped until they exist again.
 const HAS_FOREIGN_KEY: &str = "EXISTS (SELECT FROM pg_constraint \

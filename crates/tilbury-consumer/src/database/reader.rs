@@ -4,15 +4,14 @@ use std::cell::RefCell;
 
 use rusqlite::Connection;
 
-use super::format::{FORMAT, has_old_format};
 use crate::error::StorageError;
-use crate::sqlite::Database;
+use crate::sqlite::{Database, has_old_format};
 
 /// A database whose consumer can be running, and can be of an earlier release.
 pub(crate) struct DatabaseReader {
     pub(crate) stored: Database,
     /// A copy in memory in the current format, and the `data_version` of `stored` that it shows.
-    converted: RefCell<Option<(Database, i64)>>,
+    converted: RefCell<Option<(Connection, i64)>>,
 }
 
 impl DatabaseReader {
@@ -32,7 +31,7 @@ impl DatabaseReader {
         let data_version = transaction.pragma_query_value(None, "data_version", |row| row.get(0))?;
         let copy = match self.converted.take() {
             Some((copy, copied_version)) if copied_version == data_version => copy,
-            _ => self.stored.migrate_in_memory(&FORMAT)?,
+            _ => crate::migrations::convert_in_memory(&self.stored)?,
         };
         read(&self.converted.borrow_mut().insert((copy, data_version)).0).map_err(E::into)
     }
