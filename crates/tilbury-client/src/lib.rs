@@ -33,7 +33,8 @@ pub use gateway::{
 };
 pub use hold_state::{HoldState, HoldStatus, HoldView};
 pub use query::{
-    CatchUpStatistics, KeyReceipts, QueryClient, QueryConfig, ReceiptsResult, Search, SearchScope, fetch_claim,
+    CatchUpStatistics, KeyReceipts, PortableGovernanceProof, QueryClient, QueryConfig, ReceiptsResult, Search,
+    SearchScope, fetch_claim,
 };
 pub use storage::{StateFile, StateStore, read_small_file, write_file_atomically};
 pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};

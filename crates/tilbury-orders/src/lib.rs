@@ -38,9 +38,8 @@ pub enum IdError {
     ChangeoverRequired,
     /// The order was sent before the account's changeover.
     #[error(
-        "release 0.5.0 or an earlier one has used this ID, so the chain would not refuse a repetition. A signed file \
-         of that release can still pay it, for up to seven days after its build. Once none is valid, check the account's \
-         statement, and send what is unpaid under a new ID"
+        "release 0.5.0 or an earlier one has used this ID, so the chain would not refuse a repetition. After the account's \
+         changeover, check its statement, and send what is unpaid under a new ID"
     )]
     EarlierOrder,
     /// The time of the ID is this many milliseconds after the latest verified block.

@@ -4,14 +4,14 @@
 //! stopped them, an account's earlier IDs are a fixed list. A [`Changeover`] is that list, and no payer sends an ID in it.
 
 use serde::{Deserialize, Serialize};
-use tilbury_types::{Address, ChainId, KeyId, ReceiptPrefix};
+use tilbury_types::{Address, CHANGEOVER_NAME, ChainId, KeyId, ReceiptPrefix};
 
 use crate::{IdError, OrderId};
 
 const FORMAT_VERSION: u16 = 1;
 
 /// The start of [`KeyId::compute_digest`], which is the same on every chain. A collision can only refuse a new ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct KeyDigest([u8; 8]);
 
 impl KeyDigest {
@@ -137,13 +137,13 @@ pub enum EarlierOrders {
 impl EarlierOrders {
     /// Checks that part `part_index` of `id` cannot repeat an order of an earlier release.
     ///
-    /// Before the changeover, an ID that expires is accepted, because the earlier key outlasts it. A key with a shorter
-    /// deadline does not, so the retry must repeat that deadline (docs/known-issues.md).
+    /// Before the changeover, a UUIDv7 also needs the proof that no recent receipt of the account has its key.
     ///
     /// # Errors
     /// Returns [`IdError`].
     pub fn check_signing(&self, id: &OrderId, part_index: u32) -> Result<(), IdError> {
         match self {
+            _ if id.as_str() == CHANGEOVER_NAME => Ok(()),
             Self::Unknown if id.is_permanent() => Err(IdError::ChangeoverRequired),
             Self::Listed(changeover)
                 if [0, part_index].iter().any(|it| changeover.contains_key(&id.derive_key_id(*it))) =>

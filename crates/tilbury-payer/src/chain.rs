@@ -14,6 +14,7 @@ use tilbury_types::{
 
 use crate::error::PayError;
 use crate::outcome::Progress;
+use crate::recent_keys::RecentKeys;
 
 /// A verified receipt, with its final block.
 #[derive(Clone, Debug)]
@@ -159,6 +160,7 @@ pub(crate) struct Account {
     pub(crate) chain_id: ChainId,
     pub(crate) address: Address,
     pub(crate) earlier_orders: EarlierOrders,
+    pub(crate) recent_keys: RecentKeys,
     /// See [`crate::PayerSetup::export_time_ms`].
     pub(crate) export_time_ms: Option<u64>,
     /// See [`crate::PayerSetup::refusal`].

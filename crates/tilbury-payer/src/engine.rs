@@ -5,8 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use tilbury_orders::{Conflict, IdError, OrderId, OrderState};
-use tilbury_types::{Height, IdempotencyKey, KeyId, Leg, MAX_LEG_COUNT, ResultCode, TransactionId};
+use tilbury_orders::{Conflict, EarlierOrders, IdError, OrderId, OrderState};
+use tilbury_types::{
+    Height, IdempotencyKey, KeyId, Leg, MAX_LEG_COUNT, ResultCode, TIMED_ID_LIFETIME_S, TransactionId,
+};
 
 use crate::chain::{AttemptResult, Chain, Part, Submission};
 use crate::error::PayError;
@@ -35,6 +37,8 @@ pub(crate) struct Order<'a> {
     pub(crate) is_new: bool,
     /// Whether its transactions are already signed, by a run that has compared it with the account's changeover.
     pub(crate) is_presigned: bool,
+    /// The time in which its only transaction can execute, if the run cannot sign another.
+    pub(crate) signed_range: Option<TimeRange>,
 }
 
 impl<'a> Order<'a> {
@@ -49,6 +53,7 @@ impl<'a> Order<'a> {
             first_part_index: 0,
             is_new: false,
             is_presigned: false,
+            signed_range: None,
         }
     }
 }
@@ -112,6 +117,8 @@ pub(crate) struct Run<'a, C> {
     /// The account's next sequence number at the start. No receipt of a new or keyless order precedes it.
     start_sequence: u64,
     max_leg_count: usize,
+    /// The time of the audit up to which the account's receipts lack the next key, if that needs a proof.
+    unused_key_time_ms: Option<u64>,
 }
 
 impl<'a, C: Chain> Run<'a, C> {
@@ -126,6 +133,7 @@ impl<'a, C: Chain> Run<'a, C> {
             expiry_height: None,
             start_sequence: chain.get_audit().record.outgoing_sequence + 1,
             max_leg_count: MAX_LEG_COUNT,
+            unused_key_time_ms: None,
         }
     }
 
@@ -165,8 +173,23 @@ impl<'a, C: Chain> Run<'a, C> {
     /// Subtracts the next part if a gateway serves it, and returns whether one does.
     pub(crate) async fn read_next_part(&mut self, is_thorough: bool) -> Result<bool, PayError> {
         let Some(key_id) = self.derive_next_key_id() else { return Ok(false) };
-        let part = self.chain.find_part(&key_id, is_thorough).await?;
+        let mut part = self.chain.find_part(&key_id, is_thorough).await?;
+        // A gateway's denial must not decide about a key that the ledger can have forgotten.
+        if let Some(id) = self.order.id.filter(|id| part.is_none() && self.can_repeat_earlier_release(id)) {
+            let audit = self.chain.get_audit();
+            let recent_keys = &self.chain.get_account_settings().recent_keys;
+            part = Box::pin(recent_keys.find_part(self.chain, &audit, id.get_start_ms(), &key_id)).await?;
+            self.unused_key_time_ms = Some(audit.timestamp_ms);
+        }
         Ok(part.map(|part| self.apply_part(part)).is_some())
+    }
+
+    /// Returns whether this run can sign the UUIDv7 `id`, which release 0.5.0 can have paid under an earlier deadline.
+    fn can_repeat_earlier_release(&self, id: &OrderId) -> bool {
+        self.chain.get_account_settings().earlier_orders == EarlierOrders::Unknown
+            && id.is_timed()
+            && !self.order.is_new
+            && self.can_send()
     }
 
     /// Subtracts the parts that the gateways serve, while a row is due.
@@ -220,13 +243,21 @@ impl<'a, C: Chain> Run<'a, C> {
             return Err(PayError::DeadlinePassed);
         }
         let preferred_ms = time_ms + account.validity.as_millis() as u64;
+        // The ledger retains a key that has executed since the proof for this long.
+        let retention_end_ms = self.unused_key_time_ms.map(|it| it + u64::from(TIMED_ID_LIFETIME_S) * 1000);
+        if retention_end_ms.is_some_and(|end_ms| end_ms <= time_ms) {
+            return Err(PayError::UnprovenKey(
+                "the latest verified block is ten minutes behind the local clock".into(),
+            ));
+        }
+        let limits_ms = [self.order.limit_ms, self.get_end_ms(), retention_end_ms];
         Ok(PartPlan {
             state: &self.state,
             legs: self.order.legs,
             parts: &self.parts,
             key: self.order.id.map(|id| id.build_key(part_index, first_leg, self.order.is_failure_final)),
             time_ms,
-            valid_until_ms: self.order.limit_ms.into_iter().chain(self.get_end_ms()).fold(preferred_ms, u64::min),
+            valid_until_ms: limits_ms.into_iter().flatten().fold(preferred_ms, u64::min),
             max_leg_count: self.max_leg_count,
             is_settled,
         })
@@ -247,6 +278,11 @@ impl<'a, C: Chain> Run<'a, C> {
         // A request expires within the last second of its ID. The rest of that second is worth waiting for the proof.
         let last_second_limit_ms = self.order.limit_ms.filter(|limit_ms| limit_ms / 1000 == end_ms / 1000);
         (last_second_limit_ms.unwrap_or(end_ms) <= self.get_time_ms()).then_some(end_ms)
+    }
+
+    /// Returns the range of the order's only transaction, once that has expired.
+    fn find_passed_range(&self) -> Option<TimeRange> {
+        self.order.signed_range.filter(|range| range.end_ms <= self.get_time_ms())
     }
 
     /// Returns the latest timestamp of a block that can execute the order's ID.
@@ -291,6 +327,9 @@ impl<'a, C: Chain> Run<'a, C> {
             if let Some(end_ms) = self.find_passed_end_ms() {
                 return Box::pin(self.prove_expiry(end_ms)).await.map(|()| true);
             }
+            if let Some(range) = self.find_passed_range() {
+                return Box::pin(self.resolve_signed_part(range)).await.map(|()| true);
+            }
             let result = match self.plan_part(is_settled) {
                 Ok(plan) => builder.build_part(&plan).await,
                 Err(error) => Err(error),
@@ -298,7 +337,11 @@ impl<'a, C: Chain> Run<'a, C> {
             let (submission, row_indices) = match result {
                 Ok(Some(part)) => part,
                 Ok(None) if is_settled => return Ok(false),
-                Err(PayError::DeadlinePassed) if self.find_passed_end_ms().is_some() => continue,
+                Err(PayError::DeadlinePassed)
+                    if self.find_passed_end_ms().is_some() || self.find_passed_range().is_some() =>
+                {
+                    continue;
+                }
                 Err(error) if is_settled || error.is_conclusive() => return Err(error),
                 // The latest block, or a gateway that was not asked, can have the funds or this very order.
                 Ok(None) | Err(_) => {
@@ -388,6 +431,22 @@ impl<'a, C: Chain> Run<'a, C> {
         Ok(KeyStatus::Resolved)
     }
 
+    /// Subtracts the next part if it has executed in `range`, and otherwise fails with the proof that it has not.
+    async fn resolve_signed_part(&mut self, range: TimeRange) -> Result<(), PayError> {
+        if self.read_next_part(true).await? {
+            return Ok(());
+        }
+        self.check_conflict()?;
+        let mut scan = ReceiptScan::start(self.chain, range, None).await?;
+        let key_id = self.derive_next_key_id().expect("an order with a signed range has an ID");
+        let part = scan.find_keyed_part(&key_id).await?;
+        if part.is_none() {
+            self.sent_part = None;
+        }
+        self.apply_part(part.ok_or(PayError::TransactionExpired(scan.get_height()))?);
+        Ok(())
+    }
+
     /// Subtracts every part that the ID has, up to its last block at `end_ms`, and marks the other rows as expired.
     async fn prove_expiry(&mut self, end_ms: u64) -> Result<(), PayError> {
         let account = self.chain.get_account_settings();
@@ -412,13 +471,7 @@ impl<'a, C: Chain> Run<'a, C> {
         };
         let mut scan = ReceiptScan::start(self.chain, range, first_sequence).await?;
         while self.has_due_rows() {
-            let prefix = id
-                .derive_key_id(self.get_next_part_index())
-                .compute_receipt_prefix(&account.chain_id, &account.address);
-            let get_leg_count = |receipt: &crate::FinalReceipt| {
-                Some(receipt.parse_id()).filter(|it| it.prefix == prefix).map(|it| usize::from(it.leg_count))
-            };
-            match scan.find_part(get_leg_count).await? {
+            match scan.find_keyed_part(&id.derive_key_id(self.get_next_part_index())).await? {
                 Some(part) => self.apply_part(part),
                 None => {
                     self.check_conflict()?;

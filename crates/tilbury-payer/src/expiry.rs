@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tilbury_types::{Height, MAX_OFFLINE_VALIDITY_MS, MAX_VALIDITY_MS, TransactionBody};
+use tilbury_types::{Height, KeyId, MAX_OFFLINE_VALIDITY_MS, MAX_VALIDITY_MS, TransactionBody};
 
 use crate::chain::{Audit, Chain, FinalReceipt, Part, ReceiptPage};
 use crate::error::PayError;
@@ -40,12 +40,18 @@ fn describe_gap(sequence: u64) -> PayError {
 }
 
 /// Returns a sequence number below which every receipt precedes `start_ms`. The account has `receipt_count` receipts.
-async fn find_first_sequence(chain: &impl Chain, start_ms: u64, receipt_count: u64) -> Result<u64, PayError> {
+pub(crate) async fn find_first_sequence(
+    chain: &impl Chain,
+    start_ms: u64,
+    receipt_count: u64,
+) -> Result<u64, PayError> {
     // Only a proven timestamp raises the result. A claim of pruning just narrows the search.
     let mut first_sequence = 1;
     let mut candidates = 1..receipt_count + 1;
     while !candidates.is_empty() && start_ms > 0 {
-        let sequence = candidates.start.midpoint(candidates.end - 1);
+        // One request suffices for an account that has been idle since `start_ms`.
+        let is_first_request = candidates.end > receipt_count;
+        let sequence = if is_first_request { receipt_count } else { candidates.start.midpoint(candidates.end - 1) };
         match chain.fetch_receipts(sequence, sequence).await? {
             ReceiptPage::Pruned { first_retained_sequence } => {
                 candidates.start = first_retained_sequence.max(sequence + 1);
@@ -76,13 +82,18 @@ impl<'a, C: Chain> ReceiptScan<'a, C> {
         Ok(Self { chain, end_ms: range.end_ms, audit, next_sequence, page: VecDeque::new() })
     }
 
+    /// Starts at the receipt `next_sequence`, and reads all that `audit` counts.
+    pub(crate) fn from_sequence(chain: &'a C, audit: Arc<Audit>, next_sequence: u64) -> Self {
+        Self { chain, end_ms: u64::MAX, audit, next_sequence, page: VecDeque::new() }
+    }
+
     /// Returns the height of the block after the range.
     pub(crate) fn get_height(&self) -> Height {
         self.audit.height
     }
 
     /// Returns the next receipt, or `None` at the end of the range.
-    async fn read_receipt(&mut self) -> Result<Option<FinalReceipt>, PayError> {
+    pub(crate) async fn read_receipt(&mut self) -> Result<Option<FinalReceipt>, PayError> {
         let last_sequence = self.audit.record.outgoing_sequence;
         if self.page.is_empty() && self.next_sequence <= last_sequence {
             self.page = match self.chain.fetch_receipts(self.next_sequence, last_sequence).await? {
@@ -92,6 +103,16 @@ impl<'a, C: Chain> ReceiptScan<'a, C> {
             self.next_sequence += self.page.len() as u64;
         }
         Ok(self.page.pop_front().filter(|receipt| receipt.timestamp_ms <= self.end_ms))
+    }
+
+    /// Returns the next part with the key `key_id`, or `None` if the range has no such part.
+    pub(crate) async fn find_keyed_part(&mut self, key_id: &KeyId) -> Result<Option<Part>, PayError> {
+        let account = self.chain.get_account_settings();
+        let prefix = key_id.compute_receipt_prefix(&account.chain_id, &account.address);
+        let get_leg_count = |receipt: &FinalReceipt| {
+            Some(receipt.parse_id()).filter(|it| it.prefix == prefix).map(|it| usize::from(it.leg_count))
+        };
+        self.find_part(get_leg_count).await
     }
 
     /// Returns the next part for whose first receipt `get_leg_count` has a result, or `None` if the range has no such part.

@@ -18,6 +18,7 @@ mod migrations;
 mod model;
 mod orders;
 mod outcome;
+mod recent_keys;
 mod result_file;
 mod row;
 mod signer;
@@ -27,7 +28,7 @@ pub use chain::FinalReceipt;
 pub use config::{PayerConfig, PayerSetup, ProgressListener};
 pub use error::{ControlError, HoldError, PayError, RefundProblem};
 pub use gateways::Payer;
-pub use migrations::{ChangeoverSources, EarlierJournal, find_journals, read_earlier_orders};
+pub use migrations::{ChangeoverSources, EarlierJournal, build_changeover_order, find_journals, read_earlier_orders};
 pub use orders::{
     BatchOptions, BatchReport, Cancellation, ExchangeResult, HoldEnd, HoldResult, MAX_OFFLINE_DAY_COUNT, OrderOptions,
     fetch_hold_for_end,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tilbury_offer::hex_encoding;
 use tilbury_types::{
     Action, Address, Amount, AssetId, Authorization, ChainId, Compound, Ed25519Signature, Instruction, KeyId, Leg,
-    MAX_SIGNER_COUNT, TransactionBody, TransactionError,
+    MAX_SIGNER_COUNT, TransactionBody, TransactionError, is_changeover_salt,
 };
 
 use crate::migrations::{build_upgrade_instruction, parse_first_format};
@@ -89,6 +89,9 @@ pub enum TransactionFileError {
         "a payment file with refund rows can only be the first of the joined files; build the refund with --refund"
     )]
     JoinedRefunds,
+    /// A joined file is of release 0.5.0 or an earlier one, and the first file is not.
+    #[error("an earlier release has built that file; build it again with this release")]
+    JoinedReleases,
 }
 
 /// Returns `body` as a compound transaction would have it.
@@ -336,6 +339,10 @@ impl TransactionFile {
         transaction.body.action =
             Action::from(Compound { is_atomic: true, max_fees: max_fees.into_iter().collect(), ..compound });
         transaction.body.offline_max_fee = None;
+        // The changeover must still revoke the rows that an earlier release has built.
+        if is_changeover_salt(transaction.body.salt) && !is_changeover_salt(other_transaction.body.salt) {
+            return Err(TransactionFileError::JoinedReleases);
+        }
         transaction.body.valid_until_ms = transaction.body.valid_until_ms.min(other_transaction.body.valid_until_ms);
         transaction.check_content(&self.chain_id, self.account)?;
         self.transactions[index] = transaction;

@@ -45,7 +45,7 @@ impl From<PayError> for ServiceError {
     fn from(error: PayError) -> Self {
         let status = match error.get_code() {
             "conflict" | "cancelled" | "hold_ended" | "earlier_order" => StatusCode::CONFLICT,
-            "deadline_passed" | "expired" | "quote_expired" => StatusCode::GONE,
+            "expired" | "quote_expired" => StatusCode::GONE,
             "unknown_hold" => StatusCode::NOT_FOUND,
             "refused"
             | "small_order_key"

@@ -44,6 +44,21 @@ pub fn is_single_use_salt(salt: u64) -> bool {
     salt >> 48 == SINGLE_USE_SALT_PREFIX
 }
 
+/// The name whose first key revokes an account's offline transactions of releases up to 0.5.0, in protocol version 6.
+pub const CHANGEOVER_NAME: &str = "tilbury:changeover";
+/// The upper 16 bits of a salt that those releases never chose: theirs is a counter, single-use, or has its highest bit set.
+const CHANGEOVER_SALT_PREFIX: u64 = 0x5636;
+
+/// Returns the salt with the lower 48 bits of `value` whose transaction the key of [`CHANGEOVER_NAME`] does not revoke.
+pub fn to_changeover_salt(value: u64) -> u64 {
+    CHANGEOVER_SALT_PREFIX << 48 | value & u64::MAX >> 16
+}
+
+/// Returns whether `salt` is a result of [`to_changeover_salt`].
+pub fn is_changeover_salt(salt: u64) -> bool {
+    salt >> 48 == CHANGEOVER_SALT_PREFIX
+}
+
 define_bytes! {
     /// The hash of the chain ID and a [`TransactionBody`]. It executes at most once.
     TransactionId[32]

@@ -102,8 +102,8 @@ pub enum SkipReason {
     /// The transaction that [`crate::Compound::previous`] names has not executed, or had a refusal.
     #[error("previous transaction {0} has not executed, or was refused")]
     PreviousNotExecuted(TransactionId),
-    /// The sender has used the key that [`crate::Compound::unless_key`] names.
-    #[error("the sender has used key {0}, which revokes the transaction")]
+    /// The sender has used the key that [`crate::Compound::unless_key`] names, or a party that of [`crate::CHANGEOVER_NAME`].
+    #[error("a party has used key {0}, which revokes the transaction")]
     Revoked(KeyId),
     /// An owner other than the sender has not authorized the transaction.
     #[error("the signatures do not reach the threshold of the account of owner {0}")]

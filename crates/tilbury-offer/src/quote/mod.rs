@@ -26,6 +26,8 @@ pub const MAX_QUOTE_LIFETIME_MS: u64 = MAX_OFFLINE_VALIDITY_MS - CLOCK_MARGIN_MS
 /// Maximum length of [`QuoteTerms::order`] in bytes.
 const MAX_ORDER_LENGTH: usize = 256;
 const FORMAT_VERSION: u16 = 1;
+/// The format of an offline quote. It differs only in its salt, without which the changeover of a party would revoke it.
+const OFFLINE_FORMAT_VERSION: u16 = 2;
 
 /// A quote cannot be created or accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
@@ -115,7 +117,8 @@ impl Quote {
     ) -> Result<Self, E> {
         let is_offline = terms.expiry_ms > now_ms + MAX_VALIDITY_MS - CLOCK_MARGIN_MS;
         let offer = Offer { dealer, terms, is_offline, max_fees: Vec::new() };
-        let mut quote = Self { format_version: FORMAT_VERSION, chain_id, offer, signatures: BTreeMap::new() };
+        let format_version = if is_offline { OFFLINE_FORMAT_VERSION } else { FORMAT_VERSION };
+        let mut quote = Self { format_version, chain_id, offer, signatures: BTreeMap::new() };
         let mut max_fees = BTreeMap::<_, Amount>::new();
         let has_permanent_key = quote.derive_key().is_permanent();
         for (index, (role, _, transfer)) in quote.iterate_legs().enumerate() {
@@ -152,8 +155,8 @@ impl Quote {
     pub fn verify(&self, expected_chain_id: ChainId) -> Result<(), QuoteError> {
         let Self { format_version, chain_id, signatures, .. } = self;
         check_condition(
-            *format_version == FORMAT_VERSION,
-            format!("format_version is {format_version}, expected {FORMAT_VERSION}"),
+            [FORMAT_VERSION, OFFLINE_FORMAT_VERSION].contains(format_version),
+            format!("format_version is {format_version}, expected {FORMAT_VERSION} or {OFFLINE_FORMAT_VERSION}"),
         )?;
         check_condition(
             *chain_id == expected_chain_id,
@@ -204,7 +207,8 @@ impl Quote {
         let payment = Instruction { owner: Some(terms.customer), key: Some(self.derive_key()), legs };
         let instructions = payout.into_iter().chain([payment]).collect();
         let compound = Compound { is_atomic: true, is_offline, max_fees, instructions, ..Compound::default() };
-        TransactionBody::new(&self.chain_id, dealer, 0, terms.expiry_ms, compound.into())
+        let salt = if self.format_version == OFFLINE_FORMAT_VERSION { tilbury_types::to_changeover_salt(0) } else { 0 };
+        TransactionBody::new(&self.chain_id, dealer, salt, terms.expiry_ms, compound.into())
     }
 
     /// Returns the account that pays the fees.

@@ -116,8 +116,8 @@ pub enum PayError {
     /// This release cannot submit the row at this line of a signed file.
     #[error(
         "no gateway serves a receipt of line {0}, and this release cannot submit its transaction: the file has expired, \
-         another run has used its idempotency key, or an earlier release has built it and can submit it until it \
-         expires. That does not prove that the line is unpaid. Build it again with --unsigned, under the same ID"
+         another run has used its idempotency key, or an earlier release has built it and the account has changed \
+         over. That does not prove that the line is unpaid. Build it again with --unsigned, under the same ID"
     )]
     OutdatedFile(u64),
     /// The chain has this protocol version, under which only release 0.5.0 can pay a name.
@@ -133,11 +133,23 @@ pub enum PayError {
     /// The ledger has refused the transaction with this receipt and code.
     #[error("the ledger has refused transaction {0} with {1}, so its rows are not paid and its key is not used")]
     RefusedByLedger(TransactionId, ResultCode),
-    /// The caller's deadline has passed.
+    /// The caller's deadline, or the expiry of its hold, has passed. An earlier attempt can have executed.
     #[error(
-        "the deadline has passed, and no gateway serves a receipt of the order; cancel it to be sure that it is unpaid"
+        "the outcome is unknown: the deadline or expiry has passed, so nothing more is sent, and no gateway serves a \
+         receipt of the order. Cancel the order to get a final result"
     )]
+    #[strum(serialize = "unknown")]
     DeadlinePassed,
+    /// The order's signed transaction has expired, and the account's receipts up to this block show that it has not executed.
+    #[error("the signed transaction has expired without executing, as the account's receipts up to height {0} prove")]
+    TransactionExpired(Height),
+    /// The account has not changed over, and this prevents the proof that release 0.5.0 has not paid the ID.
+    #[error(
+        "cannot prove that release 0.5.0 has not paid this ID: {0}. Add a gateway that has the account's latest receipts, or \
+         run `tilbury account change-over`"
+    )]
+    #[strum(serialize = "missing_receipts")]
+    UnprovenKey(String),
     /// The key is used, and its receipts are unavailable.
     #[error(
         "cannot tell what is already paid: the order's idempotency key was refused as used, but no gateway serves its \
@@ -218,6 +230,7 @@ impl PayError {
                 | Self::NotSent(_)
                 | Self::KeyUsed
                 | Self::UnprovenExpiry(_)
+                | Self::UnprovenKey(_)
                 | Self::DeadlinePassed
         )
     }

@@ -69,7 +69,7 @@ impl Payer {
     /// Returns for each of `prefixes` whether a gateway claims a final receipt with it, or `None` if none answers.
     pub(super) async fn look_up_keys(&self, prefixes: Vec<ReceiptPrefix>) -> Option<Vec<bool>> {
         let pool = &self.0.pool;
-        // Before the changeover, a receipt can be the only trace of a key that an earlier release has used. And a
+        // Before the changeover, a receipt can be the only trace of a request that an earlier release has paid. And a
         // command's one look-up can precede a large fee.
         let needs_all = self.0.account.earlier_orders == EarlierOrders::Unknown || self.0.config.timeout.is_some();
         let mut indices = Vec::from_iter(0..pool.get_gateways().len());

@@ -78,6 +78,7 @@ impl Payer {
             chain_id: *light_client.get_chain_id(),
             address: signer.get_address(),
             earlier_orders,
+            recent_keys: Default::default(),
             export_time_ms,
             refusal,
             validity: config.validity,

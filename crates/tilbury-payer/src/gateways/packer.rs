@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use super::Payer;
 use super::submission::{SentTransaction, SharedSubmitter};
 use crate::chain::{AttemptResult, Submission};
+use crate::orders::generate_salt;
 
 /// Minimum time between two partly filled transactions. A part after a longer gap is sent at once.
 const PACKING_INTERVAL: Duration = Duration::from_millis(10);
@@ -96,7 +97,7 @@ impl Payer {
         let mut compound =
             Compound { instructions, unless_key, is_offline: unless_key.is_some(), ..Compound::default() };
         self.get_fees().limit_fees(&mut compound);
-        let body = TransactionBody::new(chain_id, *address, rand::random(), valid_until_ms, compound.into());
+        let body = TransactionBody::new(chain_id, *address, generate_salt(), valid_until_ms, compound.into());
         let id = body.compute_id(chain_id);
         let unkeyed_ids = Vec::from_iter((0..prefixes.len()).map(|position| id.to_receipt_id(position)));
         for (prefix, unkeyed_id) in prefixes.into_iter().zip(&unkeyed_ids) {

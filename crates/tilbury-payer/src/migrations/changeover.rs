@@ -1,23 +1,21 @@
 //! Collects the IDs that an account has used under releases up to 0.5.0, from its receipts and its journals.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 
 use tilbury_orders::{Changeover, KeyDigest};
 use tilbury_types::{
-    Address, ChainId, KeyId, KeyedReceiptId, MAX_KEY_LIFETIME_S, ProtocolRules, ReceiptDetail, Reference, ResultCode,
-    TransactionId,
+    Address, AssetId, CHANGEOVER_NAME, ChainId, Height, KeyId, KeyedReceiptId, Leg, MAX_KEY_LIFETIME_S,
+    MAX_VALIDITY_MS, ProtocolRules, ReceiptDetail, Reference, ResultCode, TransactionId,
 };
 
 use super::journal::EarlierJournal;
-use crate::chain::{Chain, FinalReceipt, ReceiptPage};
+use crate::chain::{Audit, Chain, FinalReceipt, ReceiptPage};
 use crate::error::PayError;
 use crate::gateways::Payer;
-use crate::row::format_refund_name;
+use crate::row::{BatchName, Row, format_refund_name};
 
 /// Number of keys in a changeover. Its file then has 160 MB, and every payer of the account reads it at its start.
 const MAX_KEY_COUNT: usize = 10_000_000;
-/// Number of batch names in an error message, which must stay readable.
-const MAX_PRINTED_NAME_COUNT: usize = 20;
 
 /// What [`read_earlier_orders`] reads, and what the account's operator has stated.
 #[derive(Default)]
@@ -30,8 +28,6 @@ pub struct ChangeoverSources {
     pub accepts_history_gap: bool,
     /// Whether to read no receipts, which implies that statement.
     pub skips_receipts: bool,
-    /// The statement that no batch which a journal shows as unsent has a signed file that is still valid.
-    pub accepts_unsent_batches: bool,
 }
 
 /// What a changeover needs of a receipt.
@@ -86,8 +82,6 @@ struct KeyCollector {
     has_seen_key: bool,
     /// The first successful receipt that can belong to a batch of a release without keys, whose name no source has.
     unattributed_sequence: Option<u64>,
-    /// The names of the journals' unsent batches on the present chain, by their first key, until a receipt shows that key.
-    unsent_batches: BTreeMap<KeyDigest, String>,
 }
 
 impl KeyCollector {
@@ -107,11 +101,7 @@ impl KeyCollector {
     fn add_receipt(&mut self, chain_id: &ChainId, receipt: &EarlierReceipt) {
         self.add_keys(chain_id, receipt);
         // The account's first key has closed it to the releases whose batches have none.
-        if let Some(key) = receipt.find_key(chain_id) {
-            self.has_seen_key = true;
-            // Another machine, with another journal, can have submitted or cancelled the batch.
-            self.unsent_batches.remove(&key);
-        }
+        self.has_seen_key |= receipt.find_key(chain_id).is_some();
         if !self.has_seen_key && receipt.code == ResultCode::SUCCESS && !self.attributed_ids.contains(&receipt.id) {
             self.unattributed_sequence.get_or_insert(receipt.sequence);
         }
@@ -125,44 +115,45 @@ fn describe_gap(cause: impl std::fmt::Display) -> PayError {
     ))
 }
 
-fn describe_unsent_batches(batches: &BTreeMap<KeyDigest, String>) -> PayError {
-    let names = Vec::from_iter(batches.values().take(MAX_PRINTED_NAME_COUNT));
-    PayError::Refused(format!(
-        "the journals have {} unsent batches, including {names:?}. A signed file of such a batch can execute for up to \
-         seven days after its build, and no later release can revoke it. Submit or cancel each with release 0.5.0, or \
-         pass --accept-unsent-batches to confirm that none has a signed file that is still valid",
-        batches.len()
-    ))
+/// Fails unless `audit` has the protocol version that a changeover needs.
+fn check_version(audit: &Audit) -> Result<(), PayError> {
+    // Until then, only release 0.5.0 can pay a name, and the list would lack the names that it pays later.
+    match ProtocolRules::for_version(audit.protocol_version).has_changeover_key {
+        true => Ok(()),
+        false => Err(PayError::EarlyChangeover(audit.protocol_version)),
+    }
 }
 
-/// Returns the changeover of the account of `chain`. Its operator has stated that no earlier release can pay any more.
-pub(crate) async fn collect_keys(chain: &impl Chain, sources: ChangeoverSources) -> Result<Changeover, PayError> {
+/// Returns the changeover of the account of `chain`, with its receipts up to the block at `revocation_height`. That block
+/// has revoked the signed files of earlier releases, and the operator has stated that their payers have stopped.
+pub(crate) async fn collect_keys(
+    chain: &impl Chain,
+    sources: ChangeoverSources,
+    revocation_height: Height,
+) -> Result<Changeover, PayError> {
     let settings = chain.get_account_settings();
     let chain_id = &settings.chain_id;
-    let audit = chain.fetch_settled_audit().await?;
-    // Until then, only release 0.5.0 can pay a name, and the list would lack the names that it pays later.
-    if !ProtocolRules::for_version(audit.protocol_version).has_permanent_keys {
-        return Err(PayError::EarlyChangeover(audit.protocol_version));
+    let mut audit = chain.fetch_settled_audit().await?;
+    while audit.height <= revocation_height {
+        audit = chain.fetch_settled_audit().await?;
     }
+    check_version(&audit)?;
     let mut collector = KeyCollector {
         account: settings.address,
         digests: sources.previous.iter().flat_map(Changeover::get_digests).copied().collect(),
         attributed_ids: HashSet::new(),
         has_seen_key: false,
         unattributed_sequence: None,
-        unsent_batches: BTreeMap::new(),
     };
+    // A transaction that expires later is an offline one, and is revoked.
+    let online_expiries_ms = audit.timestamp_ms..=audit.timestamp_ms + MAX_VALIDITY_MS;
     for journal in &sources.journals {
-        if let Some(expiry_ms) = journal.find_pending_expiry_ms()?.filter(|it| *it >= audit.timestamp_ms) {
+        if let Some(expiry_ms) = journal.find_pending_expiry_ms(online_expiries_ms.clone())? {
             let remaining_s = (expiry_ms - audit.timestamp_ms).div_ceil(1000);
             return Err(PayError::Refused(format!(
                 "a journal has a transaction without a result that can execute for another {remaining_s} s; wait until then, \
                  or finish or cancel its batch with release 0.5.0"
             )));
-        }
-        // A signed file executes only on the chain for which it was built.
-        if journal.chain_id == *chain_id && !sources.accepts_unsent_batches {
-            collector.unsent_batches.extend(journal.list_unsent_batches()?);
         }
         collector.digests.extend(journal.list_keys()?);
         journal.visit_receipts(0..=i64::MAX as u64, |receipt| {
@@ -207,9 +198,6 @@ pub(crate) async fn collect_keys(chain: &impl Chain, sources: ChangeoverSources)
             break;
         }
     }
-    if !collector.unsent_batches.is_empty() {
-        return Err(describe_unsent_batches(&collector.unsent_batches));
-    }
     let unattributed = collector.unattributed_sequence.map(|sequence| {
         format!("the account's receipt {sequence} precedes its first key, so it can belong to a batch of a release before 0.4.0")
     });
@@ -226,12 +214,37 @@ pub(crate) async fn collect_keys(chain: &impl Chain, sources: ChangeoverSources)
     Ok(changeover)
 }
 
-/// Returns the changeover of the account of `payer`. Call it only once no payer of an earlier release runs for that account,
-/// and their transactions, signed files and quotes have expired.
+/// Returns the name and the row of the order that revokes an account's signed files of earlier releases. Its fee is in
+/// `fee_asset`, or else in the asset of which the account of `payer` has most base units.
+///
+/// # Errors
+/// Returns [`PayError::EarlyChangeover`] before protocol version 6.
+pub async fn build_changeover_order(payer: &Payer, fee_asset: Option<AssetId>) -> Result<(BatchName, Row), PayError> {
+    check_version(&*payer.fetch_settled_audit().await?)?;
+    let fee_asset = fee_asset.unwrap_or_else(|| payer.choose_fee_asset());
+    Ok((BatchName::Explicit(CHANGEOVER_NAME.into()), Leg::Cancel { fee_asset }.into()))
+}
+
+/// Executes the order of [`build_changeover_order`] unless it has executed, and returns the changeover of the account of
+/// `payer`. Call it only once no payer of an earlier release runs for that account, and their online transactions have expired.
 ///
 /// # Errors
 /// Returns [`PayError::HistoryGap`] if an earlier ID can be missing, and the operator has not accepted that. Returns
-/// [`PayError::EarlyChangeover`] before protocol version 6, and [`PayError::Refused`] if a journal has an open batch.
-pub async fn read_earlier_orders(payer: &Payer, sources: ChangeoverSources) -> Result<Changeover, PayError> {
-    collect_keys(payer, sources).await
+/// [`PayError::Refused`] if a journal has a transaction in flight, and the [`PayError`] of that order.
+pub async fn read_earlier_orders(
+    payer: &Payer,
+    sources: ChangeoverSources,
+    fee_asset: Option<AssetId>,
+) -> Result<Changeover, PayError> {
+    build_changeover_order(payer, fee_asset).await?;
+    let revocation_height = match payer.cancel_batch(CHANGEOVER_NAME, fee_asset).await {
+        Ok(cancellation) => cancellation.result.outcome.ok_or(PayError::TimedOut)?.get_height(),
+        // An earlier changeover has used the key, and its receipt is among those that the operator accepts as missing.
+        Err(PayError::KeyUsed) if sources.accepts_history_gap || sources.skips_receipts => Height(0),
+        Err(PayError::KeyUsed) => {
+            return Err(describe_gap("no gateway has the receipt of the account's first changeover"));
+        }
+        Err(error) => return Err(error),
+    };
+    collect_keys(payer, sources, revocation_height).await
 }

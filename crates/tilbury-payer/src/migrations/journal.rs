@@ -97,20 +97,6 @@ impl EarlierJournal {
         KeyDigest::from_key(&self.account, &KeyId::derive(convert_name(name).as_bytes(), 0))
     }
 
-    /// Returns the first key and the name of each batch that has unpaid rows and no receipt in the journal.
-    /// That is all that `--unsigned` has recorded: the journal has neither the file's transactions nor their expiry.
-    pub(super) fn list_unsent_batches(&self) -> Result<Vec<(KeyDigest, String)>, PayError> {
-        if self.format < LAST_FORMAT {
-            return Ok(Vec::new());
-        }
-        let query = "SELECT name FROM runs WHERE due_sequence IS NOT NULL \
-                     AND run_id NOT IN (SELECT run_id FROM history WHERE run_id IS NOT NULL)";
-        let add_key = |name: String| (self.derive_first_key(&name), name);
-        let read_batches = || self.database.prepare(query)?.query_map([], |row| row.get(0).map(add_key))?.collect();
-        let batches: rusqlite::Result<_> = read_batches();
-        batches.map_err(|error| self.describe_error(error))
-    }
-
     /// Returns the first key of each batch that the journal names, whether or not it has sent anything.
     pub(super) fn list_keys(&self) -> Result<Vec<KeyDigest>, PayError> {
         let query = if self.format == LAST_FORMAT { "SELECT name FROM runs" } else { "SELECT name FROM batches" };
@@ -134,15 +120,18 @@ impl EarlierJournal {
         Ok(is_found)
     }
 
-    /// Returns the latest expiry of a transaction that the journal has recorded without a result.
-    pub(super) fn find_pending_expiry_ms(&self) -> Result<Option<u64>, PayError> {
+    /// Returns the latest expiry within `range_ms` of a transaction that the journal has recorded without a result.
+    pub(super) fn find_pending_expiry_ms(&self, range_ms: RangeInclusive<u64>) -> Result<Option<u64>, PayError> {
         if self.format < LAST_FORMAT {
             return Ok(None);
         }
         // A row stays in that table after its part has executed, until a later run sees the receipt.
         let query = "SELECT max(valid_until_ms) FROM pending_parts \
-                     WHERE expiry_height IS NULL AND first_receipt_id NOT IN (SELECT id FROM history)";
-        self.database.query_row(query, [], |row| row.get(0)).map_err(|error| self.describe_error(error))
+                     WHERE expiry_height IS NULL AND first_receipt_id NOT IN (SELECT id FROM history) \
+                     AND valid_until_ms BETWEEN ? AND ?";
+        self.database
+            .query_row(query, [range_ms.start(), range_ms.end()], |row| row.get(0))
+            .map_err(|error| self.describe_error(error))
     }
 
     /// Passes the receipts with sequence numbers in `range` that the journal has to `visit_receipt`, in ascending order.

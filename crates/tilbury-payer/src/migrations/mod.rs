@@ -8,7 +8,7 @@ use tilbury_types::{AssetId, IdempotencyKey, Instruction, KeyId, Leg};
 
 #[cfg(test)]
 pub(crate) use self::changeover::collect_keys;
-pub use self::changeover::{ChangeoverSources, read_earlier_orders};
+pub use self::changeover::{ChangeoverSources, build_changeover_order, read_earlier_orders};
 pub(crate) use self::file_format::parse_first_format;
 pub use self::journal::{EarlierJournal, find_journals};
 

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tilbury_ledger::fixture::PAYMENT_ASSET;
 use tilbury_orders::{EarlierOrders, OrderId};
-use tilbury_types::{Compound, IdempotencyKey, Leg, Transaction};
+use tilbury_types::{Compound, Height, IdempotencyKey, Leg, Transaction};
 
 use super::machine::{Machine, complete_future};
 use super::network::{DAY_MS, INITIAL_BALANCE, Network, build_transfer, get_payer_key};
 use crate::engine::Order;
+use crate::expiry::TimeRange;
 use crate::migrations::{ChangeoverSources, collect_keys};
 
 /// An amount that the account can pay only after [`Network::fund_payer`].
@@ -22,7 +23,11 @@ struct Case {
 
 impl Case {
     fn new(earlier_orders: EarlierOrders) -> Self {
-        Self { network: Arc::new(Network::new(0).into()), earlier_orders }
+        Self::with_version(earlier_orders, 6)
+    }
+
+    fn with_version(earlier_orders: EarlierOrders, protocol_version: u16) -> Self {
+        Self { network: Arc::new(Network::new(0, protocol_version).into()), earlier_orders }
     }
 
     /// Runs the order `id` with `leg` on a new machine, after `change_order`. Returns its error's code, or else its status.
@@ -61,7 +66,7 @@ impl Case {
 
     fn change_over(&mut self) -> Result<(), &'static str> {
         let machine = Machine::new(&self.network, EarlierOrders::Unknown, 0);
-        let result = complete_future(&self.network, collect_keys(&machine, ChangeoverSources::default()));
+        let result = complete_future(&self.network, collect_keys(&machine, ChangeoverSources::default(), Height(0)));
         self.earlier_orders = EarlierOrders::Listed(result.map_err(|error| error.get_code())?);
         Ok(())
     }
@@ -119,7 +124,7 @@ fn name_is_not_reported_unpaid_while_another_machine_can_pay_it() {
         let action = Compound::new(Some(OrderId::parse("order").build_key(0, &leg, false)), vec![leg.clone()]).into();
         Transaction::sign(&network.chain_id, get_payer_key(), 0, network.time_ms + 200_000, action)
     };
-    assert_eq!(case.run_order(Some("order"), leg, |order| order.limit_ms = Some(0)), "deadline_passed");
+    assert_eq!(case.run_order(Some("order"), leg, |order| order.limit_ms = Some(0)), "unknown");
     case.run_order(Some("order"), Leg::Cancel { fee_asset: PAYMENT_ASSET }, |_| {});
     case.network.lock().append_block(0, vec![signed_transaction]);
     assert_eq!((case.pay_amount("order", 5), case.count_payments()), ("cancelled", 0));
@@ -182,25 +187,86 @@ fn changeover_is_refused_before_version_6() {
 }
 
 #[test]
+fn timed_id_is_not_paid_again_after_the_deadline_of_its_earlier_key() {
+    for version in [5, 6] {
+        for (is_pruned, expected_status) in [(false, "paid"), (true, "missing_receipts")] {
+            let case = Case::with_version(EarlierOrders::Unknown, version);
+            let id = case.generate_id();
+            case.pay_with_key_lifetime(&id, 5, 120_000);
+            case.network.lock().hides_keys = true;
+            match is_pruned {
+                true => case.prune_receipts_after(300_000),
+                false => case.network.lock().append_block(300_000, Vec::new()),
+            }
+            assert_eq!((case.pay_amount(&id, 5), case.count_payments()), (expected_status, 1));
+        }
+    }
+}
+
+/// Returns the number of payments after release 0.5.0 has paid an ID, with a deadline of 2 s, while the current release's
+/// transaction for it is in flight for almost its whole validity.
+fn count_payments_of_overlapping_releases(version: u16) -> usize {
+    let case = Case::with_version(EarlierOrders::Unknown, version);
+    // The earlier key's bucket then ends with its deadline.
+    let delay_ms = 115_000 - case.network.lock().time_ms % 60_000;
+    case.network.lock().append_block(delay_ms, Vec::new());
+    let id = OrderId::parse(&case.generate_id());
+    let machine = Machine::new(&case.network, EarlierOrders::Unknown, 0);
+    let legs = [Leg::Transfer(build_transfer(5, "row"))];
+    let mut run = std::pin::pin!(machine.execute_order(Order::from_legs(Some(&id), &legs)));
+    while case.network.lock().in_flight.is_empty() {
+        assert!(run.as_mut().poll(&mut std::task::Context::from_waker(std::task::Waker::noop())).is_pending());
+    }
+    case.pay_with_key_lifetime(id.as_str(), 5, 2000);
+    case.network.lock().execute_transactions(50_000);
+    case.count_payments()
+}
+
+#[test]
+fn earlier_key_that_executes_after_the_proof_refuses_the_transaction_in_flight() {
+    assert_eq!(count_payments_of_overlapping_releases(6), 1);
+}
+
+#[test]
 #[should_panic(expected = "known issue: the ID is paid twice")]
-fn known_issue_timed_id_outlasts_its_earlier_key() {
+fn known_issue_releases_overlap_on_version_5() {
+    assert_eq!(count_payments_of_overlapping_releases(5), 1, "known issue: the ID is paid twice");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the ID is paid twice")]
+fn known_issue_earlier_release_pays_a_future_id() {
     let case = Case::new(EarlierOrders::Unknown);
-    let id = case.generate_id();
-    case.pay_with_key_lifetime(&id, 5, 120_000);
-    assert_eq!(case.count_payments(), 1);
-    case.prune_receipts_after(300_000);
-    case.pay_amount(&id, 5);
+    let id = OrderId::generate(case.network.lock().time_ms + 400_000, &[1; 10]);
+    case.pay_with_key_lifetime(id.as_str(), 5, 120_000);
+    case.network.lock().hides_keys = true;
+    case.network.lock().append_block(800_000, Vec::new());
+    case.pay_amount(id.as_str(), 5);
     assert_eq!(case.count_payments(), 1, "known issue: the ID is paid twice");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a paid name gets deadline_passed")]
-fn known_issue_paid_name_gets_deadline_passed() {
+fn paid_name_is_unknown_after_its_deadline_at_gateways_without_its_receipt() {
     let case = Case::new(EarlierOrders::None);
     assert_eq!(case.pay_amount("order", 5), "paid");
     case.prune_receipts();
     let status = case.run_order(Some("order"), Leg::Transfer(build_transfer(5, "row")), |it| it.limit_ms = Some(0));
-    assert_ne!(status, "deadline_passed", "known issue: a paid name gets deadline_passed");
+    assert_eq!(status, "unknown");
+}
+
+#[test]
+fn expired_quote_is_reported_only_if_the_receipts_of_its_validity_lack_its_key() {
+    let case = Case::new(EarlierOrders::None);
+    let start_ms = case.network.lock().time_ms;
+    assert_eq!(case.pay_amount("paid", 5), "paid");
+    case.network.lock().hides_keys = true;
+    case.network.lock().append_block(60_000, Vec::new());
+    let signed_range = Some(TimeRange { start_ms, end_ms: start_ms + 60_000, is_offline: false });
+    let accept_quote =
+        |id| case.run_order(Some(id), Leg::Transfer(build_transfer(5, "row")), |it| it.signed_range = signed_range);
+    assert_eq!(["paid", "unpaid"].map(accept_quote), ["paid", "transaction_expired"]);
+    case.prune_receipts();
+    assert_eq!(accept_quote("paid"), "missing_receipts");
 }
 
 #[test]

@@ -52,6 +52,7 @@ impl Machine {
             chain_id: network.chain_id,
             address: get_payer_key().get_address(),
             earlier_orders,
+            recent_keys: Default::default(),
             export_time_ms: network.export_time_ms,
             refusal: None,
             validity: Duration::from_secs(60),
@@ -121,7 +122,7 @@ impl Chain for Machine {
         yield_step().await;
         let mut network = self.network.lock();
         let part = network.find_part(key_id.compute_receipt_prefix(&self.account.chain_id, &self.account.address));
-        Ok(part.filter(|_| !network.draw_fault()))
+        Ok(part.filter(|_| !network.hides_keys && !network.draw_fault()))
     }
 
     async fn fetch_receipts(&self, first_sequence: u64, last_sequence: u64) -> Result<ReceiptPage, ClientError> {

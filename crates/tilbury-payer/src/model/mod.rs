@@ -25,7 +25,7 @@ fn list_seeds(default_seeds: std::ops::Range<u64>) -> std::ops::Range<u64> {
 #[test]
 fn no_row_is_paid_twice_and_every_report_is_true() {
     let mut events = BTreeSet::new();
-    for seed in list_seeds(0..300) {
+    for seed in list_seeds(0..600) {
         let mut scenario = Scenario::new(seed);
         assert_eq!(scenario.run_steps(), Ok(()), "seed {seed}:\n{}", scenario.format_log());
         events.append(&mut scenario.events);

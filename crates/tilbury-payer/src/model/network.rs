@@ -8,8 +8,8 @@ use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key}
 use tilbury_ledger::{InitialState, Ledger};
 use tilbury_types::{
     Action, Address, Amount, Attestation, Batch, BatchEntry, BlockTemplate, BlsSignature, ChainId, Ed25519SecretKey,
-    Genesis, Lane, PROTOCOL_VERSION_2, QuorumSignature, ReceiptPrefix, Reference, SeatIndex, ShortBytes, SignerBitmap,
-    Term, Transaction, Transfer, Vote,
+    Genesis, Lane, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, QuorumSignature, ReceiptPrefix, Reference, SeatIndex,
+    ShortBytes, SignerBitmap, Term, Transaction, Transfer, Vote, convert_allocations_hash,
 };
 
 use crate::chain::{Audit, FinalReceipt, Part};
@@ -25,10 +25,8 @@ static GENESIS: LazyLock<(Genesis, InitialState)> = LazyLock::new(|| {
     builder.parameters.slot_duration_ms = SLOT_DURATION_MS;
     builder.parameters.epoch_length = 100_000;
     builder.account_balance = Amount(INITIAL_BALANCE);
-    let (mut genesis, allocations) = builder.build();
-    let state = InitialState { allocations, carried: None };
-    genesis.allocations_hash = state.compute_hash();
-    (genesis, state)
+    let (genesis, allocations) = builder.build();
+    (genesis, InitialState { allocations, carried: None })
 });
 /// The keys of the account that pays, of its recipient, and of an account that funds it.
 static KEYS: LazyLock<[Ed25519SecretKey; 3]> = LazyLock::new(|| [0, 1, 2].map(derive_account_key));
@@ -50,8 +48,11 @@ pub(super) struct Network {
     pub(super) random: StdRng,
     /// The probability of each fault of a request.
     pub(super) fault_probability: f64,
-    /// The version that audits show. The ledger always has version 6, which executes the keys of version 5 unchanged.
+    /// Whether no gateway serves a part by its key.
+    pub(super) hides_keys: bool,
+    /// The version that audits show. It can be 5 on a ledger of version 6, which stands for a later switch.
     pub(super) protocol_version: u16,
+    pub(super) ledger_version: u16,
     genesis: Genesis,
     ledger: Ledger,
     pub(super) chain_id: ChainId,
@@ -71,14 +72,18 @@ pub(super) struct Network {
 }
 
 impl Network {
-    pub(super) fn new(seed: u64) -> Self {
-        let (genesis, state) = &*GENESIS;
+    pub(super) fn new(seed: u64, ledger_version: u16) -> Self {
+        let (mut genesis, state) = (GENESIS.0.clone(), &GENESIS.1);
+        genesis.allocations_hash =
+            convert_allocations_hash(&genesis.allocations_hash, PROTOCOL_VERSION_1, ledger_version);
         let mut network = Self {
             random: StdRng::seed_from_u64(seed),
             fault_probability: 0.0,
-            protocol_version: 6,
+            hides_keys: false,
+            protocol_version: ledger_version,
+            ledger_version,
             genesis: genesis.clone(),
-            ledger: Ledger::from_initial_state(genesis, state).unwrap(),
+            ledger: Ledger::from_initial_state(&genesis, state).unwrap(),
             chain_id: genesis.compute_chain_id(),
             time_ms: genesis.parameters.genesis_time_ms,
             export_time_ms: None,
@@ -176,6 +181,7 @@ impl Network {
         self.ledger = Ledger::from_initial_state(&self.genesis, &exported.initial_state).unwrap();
         self.chain_id = self.genesis.compute_chain_id();
         self.export_time_ms = Some(self.time_ms);
+        self.ledger_version = 6;
         self.exported_receipts.append(&mut self.receipts);
         self.pruned_count = 0;
         self.in_flight.clear();

@@ -11,7 +11,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use tilbury_ledger::fixture::PAYMENT_ASSET;
 use tilbury_orders::{Changeover, EarlierOrders, OrderId};
-use tilbury_types::{Compound, IdempotencyKey, Leg, Reference, ResultCode, Transfer};
+use tilbury_types::{Compound, Height, IdempotencyKey, Leg, Reference, ResultCode, Transfer};
 
 use super::machine::{Machine, complete_future};
 use super::network::{DAY_MS, INITIAL_BALANCE, Network, build_transfer, get_payer_key};
@@ -22,6 +22,8 @@ use crate::outcome::{RowOutcome, RowResult};
 
 const STEP_COUNT: usize = 400;
 const MAX_RUNNING_COUNT: usize = 4;
+/// From this seed on, release 0.5.0 passes short deadlines, and half of its chains never get protocol version 6.
+const FIRST_SHORT_DEADLINE_SEED: u64 = 300;
 
 /// A broken promise, with the reference of its row.
 #[derive(Debug, PartialEq, Eq)]
@@ -63,6 +65,8 @@ pub(super) struct Scenario {
     latest_changeover: Option<Changeover>,
     /// Whether release 0.5.0 can still pay.
     has_earlier_payer: bool,
+    /// Whether it passes a deadline that precedes the end of a UUIDv7.
+    uses_short_deadlines: bool,
     /// The fault of treating an upgraded chain as a new one.
     pub(super) skips_changeover: bool,
     /// The highest number of payments with each reference that the reports so far leave possible.
@@ -79,9 +83,12 @@ fn get_reference(transfer: &Transfer) -> String {
 impl Scenario {
     pub(super) fn new(seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let mut network = Network::new(random.random());
-        network.fault_probability = *[0.05, 0.2, 0.5].choose(&mut random).unwrap();
+        let network_seed = random.random();
+        let fault_probability = *[0.05, 0.2, 0.5].choose(&mut random).unwrap();
         let has_earlier_payer = random.random_bool(0.6);
+        let stays_on_version_5 = has_earlier_payer && seed >= FIRST_SHORT_DEADLINE_SEED && seed.is_multiple_of(2);
+        let mut network = Network::new(network_seed, if stays_on_version_5 { 5 } else { 6 });
+        network.fault_probability = fault_probability;
         if has_earlier_payer {
             network.protocol_version = 5;
             network.append_block(0, Vec::new());
@@ -94,6 +101,7 @@ impl Scenario {
             earlier_orders: if has_earlier_payer { EarlierOrders::Unknown } else { EarlierOrders::None },
             latest_changeover: None,
             has_earlier_payer,
+            uses_short_deadlines: seed >= FIRST_SHORT_DEADLINE_SEED,
             skips_changeover: false,
             payment_limits: BTreeMap::new(),
             events: BTreeSet::new(),
@@ -192,7 +200,11 @@ impl Scenario {
         if network.iterate_receipts().any(|it| it.parse_id().prefix == prefix) {
             return;
         }
-        let key = IdempotencyKey { id: key_id, deadline_s: ((network.time_ms + 7 * DAY_MS) / 1000) as u32 };
+        // `known_issue_releases_overlap_on_version_5` and `known_issue_earlier_release_pays_a_future_id` have the other cases.
+        let can_overlap = network.ledger_version < 6 && (!self.runs.is_empty() || !network.in_flight.is_empty());
+        let has_deadline = self.uses_short_deadlines && !can_overlap && network.time_ms >= intent.id.get_start_ms();
+        let lifetime_ms = if has_deadline { 5000 } else { 7 * DAY_MS };
+        let key = IdempotencyKey { id: key_id, deadline_s: ((network.time_ms + lifetime_ms) / 1000) as u32 };
         network.log.push(format!("release 0.5.0 sends {}", intent.id.as_str()));
         network.execute_action(
             get_payer_key(),
@@ -219,7 +231,7 @@ impl Scenario {
                 accepts_history_gap,
                 ..Default::default()
             };
-            complete_future(&self.network, collect_keys(&machine, sources))
+            complete_future(&self.network, collect_keys(&machine, sources, Height(0)))
         };
         let changeover = collect(false).unwrap_or_else(|error| {
             self.events.insert(error.get_code());
@@ -319,7 +331,10 @@ impl Scenario {
             }
             950..972 => self.pay_with_earlier_release(),
             972..980 => self.network.lock().fund_payer(),
-            980..988 => self.network.lock().protocol_version = 6,
+            980..988 => {
+                let mut network = self.network.lock();
+                network.protocol_version = network.ledger_version;
+            }
             988..994 => self.change_over(),
             994..998 => {
                 let mut network = self.network.lock();
@@ -335,6 +350,10 @@ impl Scenario {
         self.add_intent();
         for _ in 0..STEP_COUNT {
             self.take_step()?;
+        }
+        // The model cannot switch a ledger's version, so a chain of version 5 continues as an exported one.
+        if self.network.lock().ledger_version < 6 {
+            self.export_chain();
         }
         {
             let mut network = self.network.lock();

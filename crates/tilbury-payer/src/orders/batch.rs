@@ -175,6 +175,7 @@ impl<'a> Batch<'a> {
                 first_part_index: order.refund.map_or(0, |refund| refund.part_index),
                 is_new: self.is_new && index == 0,
                 is_presigned: self.is_presigned,
+                signed_range: None,
             }
         };
         let orders = self.orders.iter().enumerate();

@@ -32,9 +32,9 @@ pub(super) fn count_fitting_legs<'a>(legs: impl Iterator<Item = &'a Leg>, max_le
     legs.take_while(is_fitting).count().max(1)
 }
 
-/// Returns a random salt. Its highest bit keeps it from being a single-use one.
-pub(super) fn generate_salt() -> u64 {
-    rand::random::<u64>() | 1 << 63
+/// Returns a random salt, which is not single-use, and which the account's changeover does not revoke.
+pub(crate) fn generate_salt() -> u64 {
+    tilbury_types::to_changeover_salt(rand::random())
 }
 
 /// Returns the number of account prices that a part pays for `key`.
@@ -129,8 +129,12 @@ impl<'a> RowBuilder<'a> {
     async fn check_first_leg(&self, plan: &PartPlan<'_>, leg: &Leg) -> Result<(), PayError> {
         let account = self.payer.get_account();
         if let Leg::Hold(hold) = leg {
-            let lifetime_s = u64::from(hold.expiry_s).checked_sub(plan.time_ms / 1000);
-            lifetime_s.filter(|it| *it <= MAX_HOLD_LIFETIME_S.into()).ok_or(HoldError::InvalidExpiry)?;
+            match u64::from(hold.expiry_s).checked_sub(plan.time_ms / 1000) {
+                Some(lifetime_s) if lifetime_s <= MAX_HOLD_LIFETIME_S.into() => {}
+                // An earlier attempt can have placed it, and its recipient can have captured it.
+                None if plan.key.is_some() => return Err(PayError::DeadlinePassed),
+                _ => return Err(HoldError::InvalidExpiry.into()),
+            }
         }
         let row = DueRow { line_number: 1, leg, price_count: count_key_prices(plan.key) };
         let check_fees = |fees: &crate::funds::Fees| {

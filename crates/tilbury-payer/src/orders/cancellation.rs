@@ -119,6 +119,11 @@ impl Payer {
         }
     }
 
+    /// Returns the asset of which the account has most base units.
+    pub(crate) fn choose_fee_asset(&self) -> AssetId {
+        self.get_audit().record.balances.iter().max_by_key(|(_, amount)| *amount).map_or(STAKING_ASSET, |it| it.0)
+    }
+
     /// Uses the next key of the batch `name`, after which no run pays a further row of it. The default `fee_asset` is the one
     /// of which the account has most base units.
     ///
@@ -130,9 +135,7 @@ impl Payer {
             true => OrderId::with_deadline(name, ((audit.timestamp_ms + REVOCATION_LIFETIME_MS) / 1000) as u32),
             false => OrderId::parse(name),
         };
-        let default_asset =
-            audit.record.balances.iter().max_by_key(|(_, amount)| *amount).map_or(STAKING_ASSET, |it| it.0);
-        let legs = [Leg::Cancel { fee_asset: fee_asset.unwrap_or(default_asset) }];
+        let legs = [Leg::Cancel { fee_asset: fee_asset.unwrap_or_else(|| self.choose_fee_asset()) }];
         let mut run = Run::new(self, OrderOptions::default().build_order(&id, &legs));
         let mut builder = RowBuilder::new(self);
         builder.is_limited_by_balance = true;

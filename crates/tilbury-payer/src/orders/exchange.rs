@@ -9,8 +9,9 @@ use super::OrderOptions;
 use super::builder::count_key_prices;
 use crate::chain::{Chain, Submission};
 use crate::controls::{Requirements, fetch_signer_claims};
-use crate::engine::{PartBuilder, PartPlan};
+use crate::engine::{Order, PartBuilder, PartPlan};
 use crate::error::PayError;
+use crate::expiry::TimeRange;
 use crate::funds::{DueRow, Fees};
 use crate::gateways::Payer;
 
@@ -128,10 +129,14 @@ impl Payer {
         let terms = quote.get_terms();
         let id = OrderId::parse(&terms.order);
         let legs = Vec::from_iter([&terms.payment].into_iter().chain(&terms.commission).cloned().map(Leg::Transfer));
-        let order = OrderOptions { deadline_s, ..OrderOptions::default() }.build_order(&id, &legs);
+        let order = Order {
+            signed_range: Some(TimeRange::from_body(&quote.build_body())),
+            ..OrderOptions { deadline_s, ..OrderOptions::default() }.build_order(&id, &legs)
+        };
         let mut builder = Acceptance { payer: self, quote, limit_ms: order.limit_ms, confirm_quote };
         let (part, is_from_earlier_run) = self.run_order(order, &mut builder).await.map_err(|error| match error {
             PayError::RefusedByLedger(_, code) => QuoteError::QuoteRefused(code).into(),
+            PayError::TransactionExpired(_) => QuoteError::QuoteExpired(terms.expiry_ms).into(),
             error => error,
         })?;
         let mut cause = part.iter().find(|it| it.receipt.code != ResultCode::ABORTED).unwrap_or(&part[0]).clone();
@@ -153,6 +158,14 @@ impl Payer {
     }
 }
 
+/// Checks that `quote` can execute at `time_ms`. Only the engine's proof may report that it has expired.
+fn check_lifetime(quote: &Quote, time_ms: u64) -> Result<(), PayError> {
+    quote.check_expiry(time_ms).map_err(|error| match error {
+        QuoteError::QuoteExpired(_) => PayError::DeadlinePassed,
+        error => error.into(),
+    })
+}
+
 /// Adds the customer's signature to a quote.
 struct Acceptance<'a> {
     payer: &'a Payer,
@@ -167,7 +180,7 @@ impl PartBuilder for Acceptance<'_> {
     async fn build_part(&mut self, plan: &PartPlan<'_>) -> Result<Option<(Submission, Vec<usize>)>, PayError> {
         let Self { payer, quote, .. } = *self;
         let terms = quote.get_terms();
-        quote.check_expiry(plan.time_ms)?;
+        check_lifetime(quote, plan.time_ms)?;
         // The dealer has chosen the key. One that expires earlier than the ID would let a later quote execute too.
         if plan.key != Some(quote.derive_key()) {
             return Err(QuoteError::OtherKey.into());
@@ -190,7 +203,7 @@ impl PartBuilder for Acceptance<'_> {
                 return Err(QuoteError::NotConfirmed.into());
             }
             // A person can take longer than the quote lasts.
-            quote.check_expiry(plan.time_ms.max(payer.get_local_time_ms()))?;
+            check_lifetime(quote, plan.time_ms.max(payer.get_local_time_ms()))?;
         }
         let transaction = Box::new(quote.build_transaction(payer.sign_id(quote.compute_id()).await?));
         let position = usize::from(terms.payout.is_some());

@@ -16,6 +16,7 @@ use tilbury_types::Leg;
 
 pub use self::batch::{BatchOptions, BatchReport};
 use self::builder::RowBuilder;
+pub(crate) use self::builder::generate_salt;
 pub use self::cancellation::Cancellation;
 pub use self::exchange::ExchangeResult;
 pub(crate) use self::hold::HoldQueries;

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use tilbury_orders::{EarlierOrders, OrderId};
-use tilbury_types::{Compound, KeyId, MIN_PERMANENT_DEADLINE_S, Transaction, TransactionId};
+use tilbury_types::{Compound, KeyId, MIN_PERMANENT_DEADLINE_S, Transaction, TransactionId, is_changeover_salt};
 
 use super::batch::{Batch, BatchOptions, BatchReport};
 use crate::chain::{Chain, Submission};
@@ -119,6 +119,11 @@ impl FileBuilder<'_> {
     /// Fails if the ledger would skip or refuse `transaction` because of a key that is not its order's.
     async fn check_other_keys(&self, transaction: &SignedTransaction<'_>) -> Result<(), PayError> {
         let payer = self.batch.payer;
+        if matches!(payer.0.account.earlier_orders, EarlierOrders::Listed(_))
+            && !is_changeover_salt(transaction.signed.body.salt)
+        {
+            return Err(PayError::OutdatedFile(transaction.signed.line_numbers[0]));
+        }
         if let Some(key_id) = find_revocation_key(&transaction.signed.body)
             && let Some(part) = payer.find_part(&key_id, true).await?
         {

@@ -1,6 +1,6 @@
 //! Builds the transactions that offline signers sign.
 
-use tilbury_types::{Compound, Instruction, MAX_OFFLINE_VALIDITY_MS, ProtocolRules, TransactionId};
+use tilbury_types::{Compound, Instruction, MAX_OFFLINE_VALIDITY_MS, ProtocolRules, TransactionId, to_changeover_salt};
 
 use super::batch::{Batch, BatchOptions};
 use super::builder::{count_fitting_legs, count_key_prices, generate_salt};
@@ -74,7 +74,10 @@ impl Payer {
         let id_end_ms = first_order.id.as_ref().and_then(|id| id.get_deadline_s()).map(|it| u64::from(it) * 1000);
         // A transaction executes once, even if the ledger refuses its key. That raises the account's counter, so the next
         // build differs. Two builds without a payment between them are equal, so their signatures can be combined.
-        let salt = if first_order.id.is_some() { audit.record.outgoing_sequence } else { generate_salt() };
+        let salt = match first_order.id {
+            Some(_) => to_changeover_salt(audit.record.outgoing_sequence),
+            None => generate_salt(),
+        };
         let has_keys = ProtocolRules::for_version(audit.protocol_version).has_compound_transactions;
         let revocation_key = (first_order.id.is_none() && has_keys).then(|| derive_revocation_key(salt));
         let mut writer = FileWriter {

@@ -40,8 +40,8 @@ enum Command {
         #[command(flatten)]
         request: Box<RequestArguments>,
     },
-    /// List the IDs that releases up to 0.5.0 have used, so that no payer repeats one. An account needs this once, before it
-    /// pays under a name, unless its chain has started with protocol version 6.
+    /// Revoke the signed files of releases up to 0.5.0, and list the IDs that they have used, so that no payer repeats one.
+    /// An account needs this once, before it pays under a name, unless its chain has started with protocol version 6.
     #[command(after_help = "Example:
   tilbury account change-over --confirm-stopped --accept-key-price \\
       --genesis genesis.json --gateway http://127.0.0.1:7402 --key payer.key")]

@@ -1,4 +1,4 @@
-//! `tilbury account change-over`, and the places in which payers find its file.
+//! `tilbury account change-over`, and the paths at which payers find its file.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -6,14 +6,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde_json::json;
 use tilbury_payer::{
-    Changeover, ChangeoverSources, EarlierJournal, Payer, PayerConfig, PayerSetup, Signer, find_journals,
-    read_earlier_orders,
+    Changeover, ChangeoverSources, EarlierJournal, Payer, build_changeover_order, find_journals, read_earlier_orders,
 };
 use tilbury_types::{Address, Genesis};
 
-use super::account_key::{AccountKey, get_token_uri};
-use super::client_arguments::create_runtime;
-use super::governance::ChainArguments;
+use super::account_key::get_token_uri;
+use super::payer_arguments::RunEffect;
+use super::sender_arguments::SenderArguments;
 use super::trust_arguments::find_state_directory;
 use crate::output::Output;
 
@@ -72,47 +71,54 @@ impl ChangeoverArguments {
 }
 
 #[derive(clap::Args)]
+#[command(
+    mut_arg("keys", |it| it.required_unless_present("account").help(
+        "An account key, beside which the journal can be. Repeat it for each signer of a shared --account. Once the revocation \
+         has executed, --account suffices"
+    )),
+    mut_arg("journals", |it| it.hide(false).value_parser(clap::value_parser!(PathBuf)).help(
+        "A journal of the account, in addition to those at the default paths. Repeat it for each"
+    )),
+    mut_arg("accept_history_gap", |it| it.hide(false).help(
+        "State that no ID of a time for which neither a journal nor a gateway has the receipts will be used again"
+    )),
+    mut_arg("batch", exclude_argument),
+    mut_arg("new_order", exclude_argument),
+    mut_arg("deadline_s", exclude_argument),
+    mut_arg("no_retry", exclude_argument),
+    mut_arg("allow_repeat", exclude_argument)
+)]
 pub(super) struct Arguments {
     #[command(flatten)]
-    chain: ChainArguments,
-    /// The account's key, beside which its journal is. Nothing is signed.
-    #[arg(long, value_name = "FILE", required_unless_present = "account")]
-    key: Option<PathBuf>,
-    /// The account. The default is the address of --key.
-    #[arg(long, value_name = "ADDRESS")]
-    account: Option<Address>,
-    #[command(flatten)]
-    changeover: ChangeoverArguments,
-    /// State that every payer of release 0.5.0 or earlier has stopped for this account, and that their transactions,
-    /// signed files and quotes have expired.
+    sender: SenderArguments,
+    /// The asset in which the revocation's fee is paid. The default is the one of which the account has most.
+    #[arg(long, value_name = "CODE")]
+    fee_asset: Option<String>,
+    /// State that every payer of release 0.5.0 or earlier has stopped for this account at least five minutes ago.
     #[arg(long, required = true)]
     confirm_stopped: bool,
     /// Confirm that from now on, each transaction under a name that is no UUIDv7 also pays its asset's account price.
     #[arg(long, required = true)]
     accept_key_price: bool,
-    /// A journal of the account, in addition to those in the default places. Repeat it for each.
-    #[arg(long = "journal", value_name = "FILE")]
-    journals: Vec<PathBuf>,
-    /// State that no ID of a time for which neither a journal nor a gateway has the receipts will be used again.
-    #[arg(long)]
-    accept_history_gap: bool,
     /// Read no receipts, and state that no ID outside the journals will be used again.
     #[arg(long)]
     skip_receipts: bool,
-    /// State that no batch which a journal shows as unsent has a signed file that is still valid.
-    #[arg(long)]
-    accept_unsent_batches: bool,
+}
+
+/// Makes an option of other orders an error, because the changeover's order is fixed.
+fn exclude_argument(argument: clap::Arg) -> clap::Arg {
+    argument.hide(true).conflicts_with("confirm_stopped")
 }
 
 impl Arguments {
     fn open_journals(&self, account: &Address) -> anyhow::Result<Vec<EarlierJournal>> {
         let mut journals = Vec::new();
-        for path in &self.journals {
+        for path in &self.sender.payer.journals {
             let journal = EarlierJournal::open(path)?;
             ensure!(journal.account == *account, "--journal {} is that of account {}", path.display(), journal.account);
             journals.push(journal);
         }
-        for path in find_journals(self.key.as_slice(), find_state_directory().as_deref(), account) {
+        for path in find_journals(&self.sender.keys, find_state_directory().as_deref(), account) {
             // Another key can have replaced the one that created it.
             journals.extend(Some(EarlierJournal::open(&path)?).filter(|journal| journal.account == *account));
         }
@@ -121,16 +127,30 @@ impl Arguments {
 }
 
 pub(super) fn change_over(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
-    let genesis = arguments.chain.genesis.read_genesis()?;
+    let SenderArguments { payer: payer_arguments, keys, unsigned, .. } = &arguments.sender;
+    let mut sender = arguments.sender.load_sender(output)?;
     ensure!(
-        genesis.has_earlier_orders(),
+        sender.genesis.has_earlier_orders(),
         "this chain has started with protocol version 6, so no account needs a changeover"
     );
-    let account = match (arguments.account, &arguments.key) {
-        (Some(account), _) => account,
-        (None, key) => AccountKey::open(key.as_ref().context("--key or --account is required")?)?.get_address(),
-    };
-    let mut paths = arguments.changeover.list_paths(&genesis, &account, arguments.key.as_deref());
+    let account = sender.get_account()?;
+    let fee_asset = sender.parse_input(|_, assets| {
+        arguments.fee_asset.as_deref().map(|code| assets.require_asset(Some(code))).transpose()
+    })?;
+    if unsigned.is_some() {
+        let build_order = async |payer: &Payer| build_changeover_order(payer, fee_asset).await;
+        let ((name, row), _) = sender.run_payer(arguments.sender.build_config(), RunEffect::Changeover, build_order)?;
+        return sender.complete_actions(name, &[row]);
+    }
+    if keys.is_empty() {
+        sender.refusal = Some(
+            "no gateway proves that the account has revoked its signed files of earlier releases. Pass --key, or submit the \
+             file of --unsigned first"
+                .into(),
+        );
+    }
+    let key_path = if let [path] = &keys[..] { Some(path.as_path()) } else { None };
+    let mut paths = payer_arguments.changeover.list_paths(&sender.genesis, &account, key_path);
     // Its keys are kept, because the receipts that it was made from can be pruned by now, or be those of an earlier chain.
     let mut previous = None;
     for path in paths.clone() {
@@ -143,22 +163,12 @@ pub(super) fn change_over(arguments: &Arguments, output: Output) -> anyhow::Resu
     let sources = ChangeoverSources {
         journals: arguments.open_journals(&account)?,
         previous,
-        accepts_history_gap: arguments.accept_history_gap,
+        accepts_history_gap: payer_arguments.accept_history_gap,
         skips_receipts: arguments.skip_receipts,
-        accepts_unsent_batches: arguments.accept_unsent_batches,
     };
     let journal_count = sources.journals.len();
-    let pool = arguments.chain.gateways.create_pool()?;
-    let state = arguments.chain.trust.load_state(&genesis, &pool)?;
-    let changeover = create_runtime()?.block_on(async {
-        let setup = PayerSetup::new(&genesis, Signer::Offline(account), None, PayerConfig::default());
-        let connection = Payer::connect(pool, state.light_client.clone(), setup).await;
-        // Nothing is sent, so the account's receipts need not be followed.
-        let (payer, _) = connection.map_err(|error| state.explain_error(error))?;
-        let result = read_earlier_orders(&payer, sources).await;
-        state.save_state(&payer.get_light_client(), output);
-        anyhow::Ok(result?)
-    })?;
+    let read_orders = async |payer: &Payer| read_earlier_orders(payer, sources, fee_asset).await;
+    let (changeover, _) = sender.run_payer(arguments.sender.build_config(), RunEffect::Changeover, read_orders)?;
     let bytes = changeover.to_bytes();
     let write_file = |path: &PathBuf| {
         path.parent().filter(|it| !it.as_os_str().is_empty()).map_or(Ok(()), tilbury_files::create_directory)?;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use tilbury_api::{AssetView, GovernanceView};
 use tilbury_client::{ClientError, GatewayError, QueryClient, QueryConfig, get_unix_time_ms};
 use tilbury_light::VerifiedGovernance;
@@ -11,7 +12,7 @@ use tilbury_types::{Genesis, Proof, encode};
 use super::assets::AssetList;
 use super::client_arguments::{GatewayArguments, GenesisArguments, create_runtime};
 use super::output_file::write_output_file;
-use super::trust_arguments::TrustArguments;
+use super::trust_arguments::{TrustArguments, create_genesis_client};
 use crate::output::Output;
 
 /// A chain, and the gateways and the trusted state through which a command reads it.
@@ -36,7 +37,7 @@ pub(crate) struct Arguments {
     /// Write the proof to this file, for `tilbury light verify`.
     #[arg(long, value_name = "FILE")]
     proof: Option<PathBuf>,
-    /// Write the list of assets to this file, for --assets on an offline machine.
+    /// Write the list of assets and its proof to this file, for --assets on an offline machine.
     #[arg(long, value_name = "FILE")]
     export_assets: Option<PathBuf>,
 }
@@ -141,7 +142,17 @@ pub(crate) fn run_command(
     let (genesis, mut assets) = chain.genesis.read_chain()?;
     let (governance, proof) = chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;
     proof_path.iter().try_for_each(|path| write_output_file("--proof", path, &encode(&proof)))?;
-    export_assets.iter().try_for_each(|path| write_output_file("--export-assets", path, &assets.to_bytes()))?;
+    if let Some(path) = export_assets {
+        let genesis_client = create_genesis_client(&genesis)?;
+        let fetch_proof =
+            async |client: &mut QueryClient| client.fetch_portable_proof(&genesis_client, assets.records.len()).await;
+        // The genesis document proves its own assets.
+        let has_later_assets = assets.records.len() > genesis.assets.len();
+        let proof = has_later_assets.then(|| chain.run_query(&genesis, output, fetch_proof)).transpose();
+        let proof =
+            proof.context("--export-assets needs a proof from the genesis block or from a current checkpoint")?;
+        write_output_file("--export-assets", &path, &assets.to_bytes(proof.as_ref()))?;
+    }
     let (view, text) = describe_governance(&governance);
     output.print_result(&view, text)
 }

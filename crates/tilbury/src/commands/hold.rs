@@ -236,7 +236,7 @@ fn fetch_state(
         Err(error) => error,
     })?;
     let state = state.ok_or(PayError::from(HoldError::UnknownHold(id)))?;
-    if assets.is_unverified || usize::from(state.transfer.asset.0) >= assets.records.len() {
+    if usize::from(state.transfer.asset.0) >= assets.records.len() {
         chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;
     }
     Ok((state, assets))

@@ -38,9 +38,17 @@ pub(super) struct PayerArguments {
     /// The option of `issuer deposit`. Scripts of release 0.5.0 can pass it to any command, where it has no effect.
     #[arg(long, hide = true)]
     pub(super) accept_history_gap: bool,
-    /// Scripts of release 0.5.0 can pass it. It has no effect.
-    #[arg(long, hide = true)]
-    journal: Option<PathBuf>,
+    /// The option of `account change-over`. Any other command refuses it with the upgrade step.
+    #[arg(long = "journal", value_name = "FILE", hide = true, value_parser = refuse_journal)]
+    pub(super) journals: Vec<PathBuf>,
+}
+
+/// A script that relies on a journal of release 0.5.0 must not run as if that still prevented a repetition.
+fn refuse_journal(_: &str) -> Result<PathBuf, &'static str> {
+    Err(
+        "payers keep no journal since release 0.6.0. Pass the file once to `tilbury account change-over`, give each order \
+         an ID with --batch, and remove --journal",
+    )
 }
 
 /// What one run of a payer needs.
@@ -64,6 +72,8 @@ pub(super) enum RunEffect {
     NewOrder,
     /// It can be the retry of an order that is paid or in flight.
     Retry,
+    /// It sends no payment, and writes the account's changeover instead of reading it.
+    Changeover,
 }
 
 impl PayerArguments {
@@ -121,7 +131,10 @@ impl PayerArguments {
         let state = self.chain.trust.load_state(genesis, &pool)?;
         let mut interrupts = signal(SignalKind::interrupt())?;
         let mut terminations = signal(SignalKind::terminate())?;
-        let changeover = self.changeover.load_changeover(genesis, &signer.get_address(), key_path)?;
+        let changeover = match effect {
+            RunEffect::Changeover => None,
+            _ => self.changeover.load_changeover(genesis, &signer.get_address(), key_path)?,
+        };
         let display = ProgressDisplay::new(output);
         let setup = PayerSetup {
             refusal,

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
-use tilbury_client::ClientError;
 use tilbury_light::LightClient;
 use tilbury_payer::{
     BatchName, BatchOptions, MAX_OFFLINE_DAY_COUNT, OrderOptions, PayError, Payer, PayerConfig, Row, Signer,
@@ -37,7 +36,7 @@ pub(super) struct SenderArguments {
     pub(super) payer: PayerArguments,
     /// An account key: a file, or a pkcs11: URI. Repeat it for each signer of a shared --account.
     #[arg(long = "key", value_name = "FILE", required_unless_present = "unsigned")]
-    keys: Vec<PathBuf>,
+    pub(super) keys: Vec<PathBuf>,
     /// The sender. The default is the address of the only --key.
     #[arg(long, value_name = "ADDRESS")]
     account: Option<Address>,
@@ -98,8 +97,6 @@ pub(super) struct Sender<'a> {
     pub(super) output: Output,
     /// The reason why nothing may be signed. A rerun still reports what an earlier run has sent.
     pub(super) refusal: Option<String>,
-    /// As `refusal`, if the input was read with definitions of assets that no gateway has proven.
-    asset_error: Option<anyhow::Error>,
     /// As `refusal`, if receipts are missing that a check needs.
     pub(super) history_gap: Option<String>,
     keys: OnceCell<anyhow::Result<Vec<Arc<AccountKey>>>>,
@@ -115,16 +112,7 @@ impl SenderArguments {
         // A script's unset variable would make every later payment a rerun of the first.
         ensure!(self.batch.as_ref().is_none_or(|name| !name.trim().is_empty()), "--batch is empty");
         let (genesis, assets) = self.payer.chain.genesis.read_chain()?;
-        Ok(Sender {
-            arguments: self,
-            genesis,
-            assets,
-            output,
-            refusal: None,
-            asset_error: None,
-            history_gap: None,
-            keys: OnceCell::new(),
-        })
+        Ok(Sender { arguments: self, genesis, assets, output, refusal: None, history_gap: None, keys: OnceCell::new() })
     }
 
     /// Returns the name of a batch with `rows`. A repeated script or file must not move funds again by accident, so it needs
@@ -205,42 +193,20 @@ impl Sender<'_> {
         &mut self,
         parse_input: impl Fn(&Genesis, &AssetList) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        self.verify_assets();
         let Self { arguments, genesis, assets, output, .. } = self;
         arguments.payer.chain.parse_with_assets(genesis, assets, *output, |assets| parse_input(genesis, assets))
     }
 
-    /// Replaces the list of `--assets` with the proven one, because its precisions give the amounts their value.
-    fn verify_assets(&mut self) {
-        if self.assets.is_unverified && self.asset_error.is_none() {
-            let chain = &self.arguments.payer.chain;
-            let result = chain.fetch_governance(&self.genesis, &mut self.assets, Demand::Required, self.output);
-            self.asset_error = result.context("--assets cannot be verified").err();
-        }
-    }
-
-    fn get_asset_refusal(&self) -> Option<String> {
-        self.asset_error.as_ref().map(|error| format!("{error:#}"))
-    }
-
-    /// Gives a refusal of this sender the error of its cause. That for unverified assets is retryable if no gateway has answered.
+    /// Gives a refusal of this sender the error of its cause.
     fn restore_cause(&self, error: PayError) -> PayError {
-        match (&error, self.asset_error.as_ref().and_then(|cause| cause.downcast_ref())) {
-            (PayError::Refused(reason), Some(ClientError::Unavailable(failures)))
-                if self.get_asset_refusal().as_ref() == Some(reason) =>
-            {
-                ClientError::Unavailable(failures.clone()).into()
-            }
-            (PayError::Refused(reason), _) if self.history_gap.as_ref() == Some(reason) => {
-                PayError::HistoryGap(reason.clone())
-            }
-            _ => error,
+        match error {
+            PayError::Refused(reason) if self.history_gap.as_ref() == Some(&reason) => PayError::HistoryGap(reason),
+            error => error,
         }
     }
 
     /// Updates the assets if a gateway answers.
     pub(super) fn refresh_assets(&mut self, demand: Demand) {
-        self.verify_assets();
         let _ = self.arguments.payer.chain.fetch_governance(&self.genesis, &mut self.assets, demand, self.output);
     }
 
@@ -282,7 +248,7 @@ impl Sender<'_> {
         use_payer: impl AsyncFnOnce(&Payer) -> Result<T, PayError>,
     ) -> anyhow::Result<(T, LightClient)> {
         let (signer, signer_refusal) = self.open_signer()?;
-        let refusals = [signer_refusal, self.get_asset_refusal(), self.refusal.clone(), self.history_gap.clone()];
+        let refusals = [signer_refusal, self.refusal.clone(), self.history_gap.clone()];
         let key_path = if let [path] = &self.arguments.keys[..] { Some(path.as_path()) } else { None };
         let refusal = refusals.into_iter().flatten().next();
         let run = PayerRun { genesis: &self.genesis, signer, key_path, config, refusal, effect };

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, anyhow, bail, ensure};
 use serde_json::json;
 use tilbury_api::{describe_amount, describe_leg};
-use tilbury_payer::{BatchName, FileTransaction, Payer, PayerConfig, Row, Signer, TransactionFile};
+use tilbury_payer::{BatchName, FileTransaction, Payer, PayerConfig, Row, RowResult, Signer, TransactionFile};
 use tilbury_payment_file::PaymentRow;
 use tilbury_types::{Address, Amount, AssetId, AssetRecord, Genesis, IdempotencyKey, KeyId, Leg, StakingAction};
 
@@ -18,7 +18,7 @@ use super::former_issuers::{Deposit, HISTORY_GAP_MESSAGE};
 use super::governance::Demand;
 use super::output_file::{check_output_path, write_output_file};
 use super::payer_arguments::{PayerArguments, PayerRun, RunEffect};
-use super::payer_outcome::report_actions;
+use super::payer_outcome::{check_report, report_actions};
 use super::staking::check_remaining_stake;
 use super::time_arguments::format_time;
 use super::transfer::{report_file, write_partial_results};
@@ -307,6 +307,14 @@ fn submit_file(path: &Path, payer: &PayerArguments, allows_low_stake: bool, outp
         report.into_result()
     };
     let (results, _) = create_runtime()?.block_on(payer.run_payer(run, output, execute_file))?;
+    if let [RowResult { id, outcome: Some(outcome), .. }] = results[..]
+        && matches!(rows[0].leg, Leg::Cancel { .. })
+    {
+        let line = json!({ "status": "cancelled", "id": id, "height": outcome.get_height() });
+        return check_report(
+            output.print_result(&line, "the revocation is final; run `tilbury account change-over` again"),
+        );
+    }
     let Some(payments) = payments else {
         return report_actions(&results, output);
     };

@@ -41,6 +41,16 @@ pub(super) fn find_state_directory() -> Option<PathBuf> {
     Some(configured_directory.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("tilbury"))
 }
 
+/// Returns a client that trusts only `genesis`, and the checkpoints of the default state's operator key unless that is replaced.
+pub(super) fn create_genesis_client(genesis: &Genesis) -> anyhow::Result<LightClient> {
+    let path = find_state_directory().map(|directory| directory.join(format!("{}.state", genesis.compute_chain_id())));
+    let stored = path.as_deref().filter(|path| path.exists()).map(read_light_client).transpose()?;
+    let key = stored.and_then(|it| it.get_settings().operator_key).unwrap_or(genesis.authority);
+    let is_replaced = path.is_some_and(|path| get_replacement_marker_path(&path, key).exists());
+    let settings = Settings { operator_key: (!is_replaced).then_some(key), ..Settings::default() };
+    Ok(LightClient::from_genesis(genesis)?.with_settings(settings))
+}
+
 /// Opens the state at `path`, which is `initial_client` if the file does not exist.
 fn open_or_create_store(path: &Path, initial_client: &LightClient) -> anyhow::Result<Box<dyn StateStore>> {
     if !path.exists() {

@@ -32,9 +32,9 @@ fn deposit_and_redemption_happen_once_across_a_crash_and_a_lost_journal() {
     crate::workspace::wait_until("the deposit is minted", || !workspace.read_output("deposit.out").is_empty());
     drop(process);
     let steps = workspace.run_command(&format!("{deposit} --amount 50"));
-    let repeated_steps = workspace.run_command(&format!("{deposit} --amount 50 --journal second.journal"));
+    let repeated_steps = workspace.run_command(&format!("{deposit} --amount 50"));
     assert_eq!([&repeated_steps[0]["id"], &repeated_steps[1]["id"]], [&steps[0]["id"], &steps[1]["id"]]);
-    let error = workspace.run_failing_command(&format!("{deposit} --amount 60 --journal third.journal"));
+    let error = workspace.run_failing_command(&format!("{deposit} --amount 60"));
     assert!(error.contains("has already executed"), "{error}");
     assert_eq!(fetch_governance(&cluster)["assets"][2]["supply"], "51.00");
 
@@ -43,8 +43,8 @@ fn deposit_and_redemption_happen_once_across_a_crash_and_a_lost_journal() {
     let payment =
         workspace.run_command(&format!("transfer {chain} --key payer.key --asset EUR --to {issuer} --amount 20"));
     let redeem = |id: &Value| format!("issuer redeem {sender} --payment {}", id.as_str().unwrap());
-    for journal in ["issuer.key.journal", "fourth.journal"] {
-        workspace.run_command(&format!("{} --journal {journal}", redeem(&payment[0]["id"])));
+    for _ in 0..2 {
+        workspace.run_command(&redeem(&payment[0]["id"]));
     }
     assert!(workspace.run_failing_command(&redeem(&steps[1]["id"])).ends_with("not to this issuer"));
 
@@ -100,6 +100,35 @@ fn false_asset_file_changes_no_amount_that_is_sent() {
     let hold = workspace.run_command(&format!("hold create {chain} {options} {terms}")).remove(0);
     let capture = format!("hold capture --hold {} {chain} {options} --amount 0.01", hold["hold_id"].as_str().unwrap());
     assert_eq!(workspace.run_command(&capture)[0]["amount"], "0.01");
+}
+
+#[test]
+fn offline_signer_shows_an_added_asset_only_with_the_proof_of_its_file() {
+    let cluster = Cluster::start(EPOCH_LENGTH);
+    let (workspace, chain, _) = (&cluster.workspace, cluster.format_chain_arguments(), add_euro(&cluster));
+    workspace.run_command(&format!("governance {chain} --export-assets true.assets"));
+    let file: Value = serde_json::from_slice(&workspace.read_file("true.assets")).unwrap();
+    let payment = format!("--to {} --asset EUR --amount 0.25", cluster.get_address(1));
+    let issuer = file["assets"][2]["issuer"].as_str().unwrap();
+    workspace.run_command(&format!("transfer {chain} --account {issuer} {payment} --batch rent --unsigned rent.json"));
+    let shows_euros = |file: &Value| {
+        let _ = std::fs::remove_dir_all(workspace.get_path("state"));
+        workspace.write_file("copy.assets", file.to_string());
+        let lines = workspace.run_command("transaction inspect rent.json --genesis genesis.json --assets copy.assets");
+        let text = Value::from(lines).to_string();
+        assert!(text.contains("0.25 EUR") != text.contains("25 #2"), "{text}");
+        text.contains("0.25 EUR")
+    };
+    assert!(shows_euros(&file));
+    let mut false_file = file.clone();
+    false_file["assets"][2]["decimals"] = 4.into();
+    assert!(shows_euros(&false_file));
+    // The encoding of an asset starts with its code and its precision.
+    let false_proof = file["proof"].as_str().unwrap().replace(&hex::encode(b"EUR\x02"), &hex::encode(b"EUR\x04"));
+    for proof in [false_proof.into(), Value::Null] {
+        false_file["proof"] = proof;
+        assert!(!shows_euros(&false_file));
+    }
 }
 
 #[test]

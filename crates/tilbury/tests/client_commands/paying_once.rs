@@ -186,6 +186,8 @@ fn script_without_an_id_is_refused_and_a_new_order_prints_one_for_its_retry() {
         let error: serde_json::Value = serde_json::from_slice(&output.stderr).unwrap();
         assert_eq!((output.status.code(), &error["code"]), (Some(1), &json!("missing_id")));
     }
+    let output = run_script("--to TO --amount 5 --batch rent --journal payer.journal");
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("account change-over"));
     let proxy = sender.start_proxy(ProxyFault::LostReceipts);
     let mut command =
         sender.workspace.build_command(&sender.format_transfer_through(&proxy.url, "--to TO --amount 5 --new-order"));

@@ -56,20 +56,17 @@ fn payment_file_from_a_shared_account_is_signed_offline_and_paid_once() {
 
     assert_eq!(workspace.run_command(&submit)[0]["paid_count"], 3);
     sign_file(&cluster, "rebuilt.json", &["alice.key", "carol.key"]);
-    for (index, command) in [
+    for command in [
         submit,
         format!("transaction submit rebuilt.json {chain}"),
         format!("{transfer} --key bob.key --key carol.key"),
-    ]
-    .iter()
-    .enumerate()
-    {
-        let report = workspace.run_command(&format!("{command} --journal new-{index}.journal"));
+    ] {
+        let report = workspace.run_command(&command);
         assert_eq!(report[0]["paid_earlier_count"], 3, "{command}");
     }
 
     workspace.write_file("payroll.csv", format!("{payroll}{employee},1.00\n"));
-    let lines = workspace.run_command(&format!("{transfer} --unsigned appended.json --journal new-3.journal"));
+    let lines = workspace.run_command(&format!("{transfer} --unsigned appended.json"));
     assert_eq!((&lines[1]["transaction_count"], &lines[1]["sent_count"]), (&json!(1), &json!(3)));
     sign_file(&cluster, "appended.json", &["bob.key", "carol.key"]);
     assert_eq!(workspace.run_command(&format!("transaction submit appended.json {chain}"))[0]["paid_count"], 4);
@@ -83,8 +80,8 @@ fn failed_offline_transaction_is_reported_on_any_machine_and_built_anew_with_ano
     let build = format!("issuer mint {chain} --account {} --asset USD --amount 1 --batch a", cluster.get_address(1));
     let first = workspace.run_command(&format!("{build} --unsigned mint.json"));
     sign_file(&cluster, "mint.json", &["payer.key"]);
-    for journal in ["first.journal", "first.journal", "second.journal"] {
-        let error = workspace.run_failing_command(&format!("transaction submit mint.json {chain} --journal {journal}"));
+    for _ in 0..3 {
+        let error = workspace.run_failing_command(&format!("transaction submit mint.json {chain}"));
         assert!(error.ends_with("not_issuer"), "{error}");
     }
     let second = workspace.run_command(&format!("{build} --unsigned mint.json"));

@@ -50,8 +50,7 @@ fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
     let run_payer = |url: &str, key_name: &str, arguments: &str| {
         // A payer that saw both chains would freeze too.
         let name = if url == fork_url { "fork" } else { "main" };
-        let chain =
-            format!("--genesis genesis.json --gateway {url} --state {name}.state --journal {name}-{key_name}.journal");
+        let chain = format!("--genesis genesis.json --gateway {url} --state {name}.state");
         workspace.run_command(&format!("{arguments} {chain} --key {key_name}.key --asset USD"));
     };
     let pay_bridge = |url, arguments| run_payer(url, "payer", &format!("transfer --to {address} {arguments}"));

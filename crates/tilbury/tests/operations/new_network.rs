@@ -134,7 +134,7 @@ fn operators_start_a_new_chain_from_the_exported_state() {
     assert_eq!(assembled["assets"][1]["supply"], "1000000.00");
     network.start_nodes();
     let (chain, merchant) = (network.format_chain_arguments(), &network.merchant);
-    let payment = format!("--key payer.key --journal second.journal --to {merchant} --asset USD --amount 1.00");
+    let payment = format!("--key payer.key --to {merchant} --asset USD --amount 1.00");
     workspace.run_command(&format!("transfer {chain} {payment}"));
     network.wait_for_balance(&network.merchant, "USD", "13.50", "");
 }

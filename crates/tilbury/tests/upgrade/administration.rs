@@ -100,10 +100,10 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
     wait_until("the latest version is in effect", || operator.run_command("governance")["protocol_version"] == version);
     let asset = format!("--code EUR --decimals 2 --fee 0.01 --account-price 0.10 --issuer {issuer}");
     operator.run_offline(&format!("authority add-asset {asset} --fee-asset USD"), &board, ["alice", "bob"]);
-    for account in [&issuer, &board] {
-        let statements = "--confirm-stopped --accept-key-price --accept-history-gap";
-        operator.run_command(&format!("account change-over --account {account} {statements}"));
-    }
+    let changeover = "account change-over --confirm-stopped --accept-key-price --accept-history-gap";
+    operator.run_command(&format!("{changeover} --key issuer.key --fee-asset EUR"));
+    operator.run_offline(changeover, &board, ["alice", "bob"]);
+    operator.run_command(&format!("{changeover} --account {board}"));
     let issuer_options = "--key issuer.key --asset EUR";
     operator.run_command(&format!("issuer mint {issuer_options} --amount 1 --batch fees"));
     operator.run_command(&format!("issuer deposit {issuer_options} --amount 5000 --to {treasury} --reference WIRE-17"));

@@ -1,4 +1,4 @@
-//! The changeover is refused while the released payer can still add a payment.
+//! After the changeover, no signed file of the released payer can add a payment.
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -11,7 +11,7 @@ use crate::{Case, DEFAULT_SLOT_DURATION_MS, GATEWAY_INDEX, upgrade_nodes, wait_f
 
 #[test]
 #[ignore = "needs the released binary, which scripts/check-upgrade builds"]
-fn changeover_is_refused_until_each_signed_file_is_submitted_or_cancelled() {
+fn changeover_revokes_each_signed_file_of_the_release() {
     let devnet = Devnet::start(Released, DEFAULT_SLOT_DURATION_MS, 0);
     let status = devnet.read_status();
     let mut nodes = devnet.take_nodes();
@@ -32,32 +32,51 @@ fn changeover_is_refused_until_each_signed_file_is_submitted_or_cancelled() {
         run_command(Current, "governance")["protocol_version"] == LATEST_PROTOCOL_VERSION
     });
 
-    for index in 0..3 {
-        let key = format_key(index);
+    let fetch_balance = || run_command(Current, &format!("balance {}", get_address(3)))["balances"].clone();
+    let change_over = |options: &str| {
+        run_command(Current, &format!("account change-over --confirm-stopped --accept-key-price {options}"))
+    };
+    let build_file = |version, index: usize, options: &str| {
         let payment = format!("--account {} --to {} --amount 1 --asset USD", get_address(index), get_address(3));
-        run_command(Released, &format!("transfer {payment} --batch pending --unsigned file.json"));
-        devnet.run_command(Released, &format!("transaction sign file.json --genesis net/genesis.json {key}"));
-        let changeover = format!("account change-over {key} --confirm-stopped --accept-key-price");
-        let error = devnet.run_failing_command(&format!("{changeover} {chain}"));
-        assert!(error.contains("1 unsent batches") && error.contains("pending"), "{error}");
-        match index {
-            0 => {
-                // Another machine has its own journal, so only the gateways show this result.
-                let mut command = devnet.build_command(Released, &format!("transaction submit file.json {chain}"));
-                let output = command.env("XDG_STATE_HOME", devnet.get_path("other-state")).output().unwrap();
-                assert!(output.status.success(), "{output:?}");
-            }
-            1 => drop(run_command(Released, &format!("batch cancel {key} --batch pending"))),
-            _ => {
-                run_command(Current, &format!("{changeover} --accept-unsent-batches"));
-                // That statement was false, so the file can still execute.
-                let error = devnet.run_failing_command(&format!("transaction submit file.json {chain}"));
-                assert!(error.contains("does not prove that the line is unpaid"), "{error}");
-                run_command(Released, "transaction submit file.json");
-            }
+        let _ = std::fs::remove_file(devnet.get_path("file.json"));
+        // Another machine has its own journal, so the changeover has no record of the file.
+        let mut command =
+            devnet.build_command(version, &format!("transfer {payment} {options} --unsigned file.json {chain}"));
+        assert!(command.env("XDG_STATE_HOME", devnet.get_path("other-state")).status().unwrap().success());
+        devnet.run_command(
+            version,
+            &format!("transaction sign file.json --genesis net/genesis.json {}", format_key(index)),
+        );
+    };
+    for (index, options) in [(0, "--batch pending"), (1, "")] {
+        build_file(Released, index, options);
+        let balance = fetch_balance();
+        if index == 0 {
+            change_over(&format_key(index));
+        } else {
+            let account = format!("--account {}", get_address(index));
+            let command = format!("account change-over --confirm-stopped --accept-key-price {account} {chain}");
+            assert!(devnet.run_failing_command(&command).contains("Pass --key"));
+            change_over(&format!("{account} --unsigned revocation.json"));
+            devnet.run_command(
+                Current,
+                &format!("transaction sign revocation.json --genesis net/genesis.json {}", format_key(index)),
+            );
+            run_command(Current, "transaction submit revocation.json");
+            change_over(&account);
         }
-        let result = run_command(Current, &changeover);
-        assert!(result["key_count"].as_u64() >= Some(1) && result["journal_count"].as_u64() >= Some(1), "{result}");
-        std::fs::remove_file(devnet.get_path("file.json")).unwrap();
+        let error = devnet.run_failing_command(&format!("transaction submit file.json {chain}"));
+        assert!(error.contains("does not prove that the line is unpaid"), "{error}");
+        let submission = format!("transaction submit file.json --timeout-s 5 {chain}");
+        let output = devnet.build_command(Released, &submission).output().unwrap();
+        assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("revokes"), "{output:?}");
+        assert_eq!(fetch_balance(), balance);
+
+        build_file(Current, index, "--new-order");
+        run_command(Current, "transaction submit file.json");
+        assert_ne!(fetch_balance(), balance);
     }
+    // Without a changeover, the same file executes.
+    build_file(Released, 2, "--batch pending");
+    run_command(Released, "transaction submit file.json");
 }

@@ -82,7 +82,7 @@ impl TestChain {
         assert_eq!(self.execute_transactions(&[transaction])[0], ResultCode::SUCCESS);
     }
 
-    fn to_entry(&self, transaction: &Transaction) -> BatchEntry {
+    pub(crate) fn to_entry(&self, transaction: &Transaction) -> BatchEntry {
         BatchEntry::new(&self.chain_id, transaction.clone()).unwrap()
     }
 

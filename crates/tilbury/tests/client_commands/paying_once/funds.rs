@@ -70,6 +70,6 @@ fn machine_without_an_asset_list_uses_the_current_assets_and_fees() {
 
     let bond = format!("staking bond {chain} --key devnet/keys/owner-0.key --batch top-up --amount");
     workspace.run_command(&format!("{bond} 1"));
-    let error = workspace.run_failing_command(&format!("{bond} 2 --journal new.journal"));
+    let error = workspace.run_failing_command(&format!("{bond} 2"));
     assert!(error.contains("has already executed"), "{error}");
 }

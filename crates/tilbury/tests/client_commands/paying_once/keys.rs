@@ -50,7 +50,7 @@ fn exit_codes_tell_refused_failed_and_unknown_apart() {
         assert_eq!(sender.run_failing_transfer(&retry), json!([3, "failed"]));
     }
     let late_payment = format!("--to TO --amount 5 --batch order-2 {}", format_deadline(-60));
-    assert_eq!(sender.run_failing_transfer(&late_payment), json!([4, "deadline_passed"]));
+    assert_eq!(sender.run_failing_transfer(&late_payment), json!([4, "unknown"]));
     let cancellation =
         sender.format_command(&format!("batch cancel --key payer.key --batch order-2 {}", format_deadline(-60)));
     assert_eq!(sender.workspace.run_command(&cancellation)[0]["status"], "cancelled");

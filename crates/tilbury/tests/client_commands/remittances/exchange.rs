@@ -28,9 +28,8 @@ fn remittance_executes_whole_and_once_per_order() {
     corridor.assert_error(&format!("{accept} edited.json"), 1, "invalid_quote");
 
     let results = std::thread::scope(|scope| {
-        let run_copy =
-            |name| scope.spawn(move || corridor.run_command(&format!("{accept} first.json --journal {name}")));
-        ["a.journal", "b.journal"].map(run_copy).map(|thread| thread.join().unwrap())
+        let run_copy = |()| scope.spawn(move || corridor.run_command(&format!("{accept} first.json")));
+        [(); 2].map(run_copy).map(|thread| thread.join().unwrap())
     });
     let rerun = corridor.run_command(&format!("{accept} first.json"));
     assert_eq!([&results[0]["id"], &results[1]["id"], &rerun["id"]], [&quote["legs"][0]["id"]; 3]);
@@ -95,7 +94,7 @@ fn sponsor_lets_a_customer_spend_a_whole_balance() {
     }
     corridor.run_command(&format!("{sponsor} --key issuer.key --batch B --expires-in-s 3600 --deadline {deadline}"));
     for is_from_earlier_run in [false, true] {
-        let options = format!("--deadline {deadline} --journal {is_from_earlier_run}.journal");
+        let options = format!("--deadline {deadline}");
         assert_eq!(corridor.run_command(&format!("{accept} {options}"))["is_from_earlier_run"], is_from_earlier_run);
     }
     let balances = [alice, &recipient, bob].map(|address| corridor.fetch_amounts(address, "KES"));

@@ -15,7 +15,7 @@ fn locked_hold_is_placed_and_captured_once_and_others_end_unpaid() {
     let create = format!("hold create --key alice.key --to {bob} --asset KES");
     let pick_up = format!("{create} --expires-in-s 600 --batch pick-up");
     let hold = corridor.run_command(&format!("{pick_up} --amount 900 --secret-file code"));
-    let rerun = corridor.run_command(&format!("{pick_up} --amount 900 --secret-file code --journal new.journal"));
+    let rerun = corridor.run_command(&format!("{pick_up} --amount 900 --secret-file code"));
     assert_eq!((&rerun["hold_id"], &rerun["expires_ms"]), (&hold["hold_id"], &hold["expires_ms"]));
     corridor.assert_error(&format!("{pick_up} --amount 90 --secret-file code"), 1, "conflict");
     corridor.assert_error(&format!("{pick_up} --amount 900 --secret-file other-code"), 1, "conflict");

@@ -114,9 +114,7 @@ impl RestrictedEdge {
             .workspace
             .write_secret_file("reader.url", format!("https://reader:{}@{}", get_text(&token, "token"), self.address));
         let payment = format!("--key payer.key --to {bob} --asset USD --amount 7.77");
-        for command in
-            ["transfer --journal a.journal", "hold create --journal b.journal --expires-in-s 600 --batch unsent"]
-        {
+        for command in ["transfer", "hold create --expires-in-s 600 --batch unsent"] {
             self.assert_error("reader", &format!("{command} {payment}"), r#""code":"forbidden""#);
         }
     }

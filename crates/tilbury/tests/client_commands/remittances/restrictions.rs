@@ -14,9 +14,8 @@ fn excluded_sender_is_refused_with_the_cause_before_it_signs() {
     let format_transfer =
         |name, recipient| format!("transfer --key {name}.key --to {recipient} --asset KES --amount 1");
     corridor.assert_error("issuer admit --file holders.csv --key alice.key --asset KES", 1, "refused");
-    for journal in ["a.journal", "b.journal"] {
-        let result =
-            corridor.run_command(&format_action(&format!("admit --file holders.csv --batch kyc --journal {journal}")));
+    for _ in 0..2 {
+        let result = corridor.run_command(&format_action("admit --file holders.csv --batch kyc"));
         assert_eq!(result, json!({ "row_count": 301, "final_count": 301 }));
     }
     corridor.run_command(&format_action("restrict"));

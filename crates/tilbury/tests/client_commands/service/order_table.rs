@@ -225,7 +225,7 @@ fn check_expiry(fixture: &Fixture, order: Order) -> u32 {
     fixture.assert_outcome(&order, "paid");
     let proxy = fixture.sender.start_proxy(ProxyFault::PrunedKeys);
     let outcome = fixture.execute_order(fixture.tool, &proxy.url, &order);
-    let open_outcomes = ["paid", "unknown", "missing_receipts", "deadline_passed", "quote_expired"];
+    let open_outcomes = ["paid", "unknown", "missing_receipts"];
     assert!(open_outcomes.contains(&&outcome[..]), "{order:?} is {outcome} after pruning");
     order.amount
 }
