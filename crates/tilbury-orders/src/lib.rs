@@ -9,10 +9,12 @@
 
 mod id;
 mod migrations;
+mod refund_record;
 mod state;
 
 pub use id::{MAX_TIME_LEAD_MS, OrderId, compute_checksum, has_opaque_receipt};
 pub use migrations::{Changeover, ChangeoverError, EarlierOrders, KeyDigest};
+pub use refund_record::{build_refund_record, is_refund_record};
 pub use state::{Conflict, OrderState, RowReceipt};
 
 /// The reason why no part of an order may be signed. An earlier attempt can still have executed.

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use tilbury_types::{Address, KeyedReceiptId, Leg, Receipt, ReceiptDetail, ResultCode, TransactionId, encode};
 
-use crate::{OrderId, compute_checksum, has_opaque_receipt};
+use crate::{OrderId, compute_checksum, has_opaque_receipt, is_refund_record};
 
 /// The latest receipt of a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -153,7 +153,11 @@ impl<'a> OrderState<'a> {
         }
         // An earlier release can have retried any failure, in a part that is hidden.
         let is_failure_final = !is_earlier && self.id.is_none_or(|id| id.is_failure_final(deadline_s));
-        let is_final = |receipt: &Receipt| is_failure_final || receipt.code.is_effective();
+        let is_final = |receipt: &Receipt| {
+            let is_record =
+                matches!(&receipt.detail, ReceiptDetail::Transfer { transfer, .. } if is_refund_record(transfer));
+            is_failure_final || is_record || receipt.code.is_effective()
+        };
         let receipts_with_indices = || receipts.iter().map(AsRef::as_ref).enumerate();
         if self.is_indivisible && !self.matches_legs(self.legs, receipts) {
             if let Some((_, receipt)) = receipts_with_indices().find(|(_, receipt)| is_final(receipt)) {

@@ -1,10 +1,13 @@
 //! The input of a run: a batch's name and rows.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
+use tilbury_orders::{build_refund_record, is_refund_record};
 use tilbury_payment_file::PaymentRow;
 use tilbury_types::{
-    Amount, AssetId, GovernanceAction, GovernanceRequest, Leg, Reference, StakingAction, TransactionId, Transfer,
-    is_small_order_key,
+    Address, Amount, AssetId, GovernanceAction, GovernanceRequest, Leg, Reference, StakingAction, TransactionId,
+    Transfer, is_small_order_key,
 };
 
 use crate::error::PayError;
@@ -77,6 +80,26 @@ pub struct Row {
     pub leg: Leg,
 }
 
+impl Row {
+    /// Returns whether the row only [records](tilbury_orders::build_refund_record) that its file has a refund.
+    pub(crate) fn is_refund_record(&self) -> bool {
+        self.leg.get_transfer().is_some_and(is_refund_record)
+    }
+}
+
+/// Returns `rows` of `account`, followed by the record of each that is a refund with a name of its own.
+pub(crate) fn append_refund_records<'a>(account: Address, name: &BatchName, rows: &'a [Row]) -> Cow<'a, [Row]> {
+    let build_record = |Row { line_number, leg }: &Row| {
+        let record = build_refund_record(account, leg.get_fee_asset(), &get_refunded_id(leg)?);
+        Some(Row { line_number: *line_number, leg: Leg::Transfer(record) })
+    };
+    let records = Vec::from_iter(rows.iter().filter_map(build_record));
+    match records.is_empty() || matches!(name, BatchName::Refund { .. }) {
+        true => rows.into(),
+        false => [rows, &records].concat().into(),
+    }
+}
+
 impl From<&PaymentRow> for Row {
     fn from(row: &PaymentRow) -> Self {
         Self { line_number: row.line_number, leg: Leg::Transfer(row.transfer.clone()) }
@@ -133,7 +156,7 @@ pub(crate) fn check_leg(line_number: u64, leg: &Leg) -> Result<(), PayError> {
     use GovernanceAction::{AddAsset, SetAuthority, SetIssuer};
     let transfer = if let Leg::Hold(hold) = leg { Some(&hold.transfer) } else { leg.get_transfer() };
     let address = match (leg, transfer, get_governance_action(leg)) {
-        (_, Some(transfer), _) if transfer.amount.0 == 0 => {
+        (_, Some(transfer), _) if transfer.amount.0 == 0 && !is_refund_record(transfer) => {
             return Err(PayError::Refused(format!("line {line_number}: amount is 0")));
         }
         (_, Some(transfer), _) => transfer.recipient,

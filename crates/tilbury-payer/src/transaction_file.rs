@@ -205,6 +205,11 @@ impl TransactionFile {
 
     /// Returns the batch's rows: those that were sent earlier, and then those of the transactions.
     pub fn list_rows(&self) -> Vec<Row> {
+        self.list_rows_with_records().into_iter().filter(|row| !row.is_refund_record()).collect()
+    }
+
+    /// As [`Self::list_rows`], with the records of the refunds.
+    pub(crate) fn list_rows_with_records(&self) -> Vec<Row> {
         self.sent_rows.iter().cloned().chain(self.transactions.iter().flat_map(FileTransaction::list_rows)).collect()
     }
 

@@ -3,6 +3,7 @@
 mod control;
 mod hold;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -54,12 +55,13 @@ pub enum PayError {
     #[error("the joined transaction cannot execute: the gateways report that account {0} has used its idempotency key")]
     #[strum(serialize = "conflict")]
     RevokedExchange(Address),
-    /// The account has paid the recipient and amount of the failed row at this line since, with this receipt.
+    /// The account has since paid the recipient and amount of the failed rows at these lines, with these receipts.
     #[error(
-        "line {0} may already be paid: since it failed, transaction {1} has paid its amount to its recipient. Remove the \
-         row, or pass --allow-repeat to pay it in addition"
+        "{}. Each has failed, and that transaction has since paid its amount to its recipient. Remove those rows, or pass \
+         --allow-repeat to pay them in addition",
+        Vec::from_iter(.0.iter().map(|(line, id)| format!("line {line} may already be paid by {id}"))).join(", ")
     )]
-    PossibleRepeat(u64, TransactionId),
+    PossibleRepeat(BTreeMap<u64, TransactionId>),
     /// The ID may not be signed.
     #[error(transparent)]
     Id(#[from] IdError),

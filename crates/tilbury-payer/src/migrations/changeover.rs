@@ -215,7 +215,7 @@ pub(crate) async fn collect_keys(
 }
 
 /// Returns the name and the row of the order that revokes an account's signed files of earlier releases. Its fee is in
-/// `fee_asset`, or else in the asset of which the account of `payer` has most base units.
+/// `fee_asset`, with the default of [`Payer::cancel_batch`].
 ///
 /// # Errors
 /// Returns [`PayError::EarlyChangeover`] before protocol version 6.

@@ -1,6 +1,6 @@
 //! A batch: the rows of one command. They form one order, except that each refund is an order of its own.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use futures_util::{StreamExt, TryStreamExt};
 use tilbury_orders::{Conflict, OrderId, has_opaque_receipt};
@@ -17,7 +17,7 @@ use crate::error::{PayError, RefundProblem};
 use crate::funds::DueRow;
 use crate::gateways::Payer;
 use crate::outcome::{Progress, RowResult};
-use crate::row::{BatchName, Row, changes_balance, check_leg, get_refunded_id};
+use crate::row::{BatchName, Row, append_refund_records, changes_balance, check_leg, get_refunded_id};
 
 /// Number of refunds of a file that are read or sent at the same time. They fill one transaction.
 const CONCURRENT_ORDER_COUNT: usize = 1024;
@@ -251,20 +251,29 @@ impl<'a> Batch<'a> {
         rows
     }
 
+    /// Returns whether `runs` have a due row other than the record of a refund, which only precedes a due refund.
+    pub(super) fn has_due_actions(&self, runs: &[Run<'_, Payer>]) -> bool {
+        let is_action = |index: usize| !self.rows[self.orders[0].row_indices[index]].is_refund_record();
+        (runs[0].has_due_rows() && runs[0].get_state().iterate_due_rows().any(is_action))
+            || runs[1..].iter().any(Run::has_due_rows)
+    }
+
     /// Fails if a part that has executed forbids the due rows of `runs`.
     pub(super) fn check_conflicts(&self, runs: &[Run<'_, Payer>]) -> Result<(), PayError> {
         for (order, run) in self.orders.iter().zip(runs).filter(|(_, run)| run.has_due_rows()) {
             if let (Some(refund), Some(Conflict::OtherContent(id))) = (order.refund, run.get_state().get_conflict()) {
                 return Err(refund.describe_problem(RefundProblem::NumberUsed(id)));
             }
-            // A due refund can be the edit of a paid row, and the batch's cancellation covers it.
-            runs[0].check_conflict()?;
         }
-        Ok(())
+        // A due refund can be the edit of a paid row, and the batch's cancellation covers it.
+        if self.has_due_actions(runs) { runs[0].check_conflict() } else { Ok(()) }
     }
 
     async fn check_runs(&self, runs: &[Run<'_, Payer>], checks_funds: bool) -> Result<(), PayError> {
         let Self { payer, options, .. } = self;
+        if !self.has_due_actions(runs) {
+            return Ok(());
+        }
         self.check_conflicts(runs)?;
         let mut refund_checks = Vec::new();
         for (order, run) in self.orders.iter().zip(runs).filter(|(_, run)| run.can_send()) {
@@ -311,18 +320,23 @@ impl<'a> Batch<'a> {
     /// ledger cannot connect the two, so this is no guarantee: it reads only the latest receipts that a gateway has.
     async fn check_failed_rows(&self, run: &Run<'_, Payer>) -> Result<(), PayError> {
         let order = &self.orders[0];
-        let mut failures = HashMap::new();
+        let mut failures = HashMap::<_, Vec<_>>::new();
         for index in run.get_state().iterate_due_rows() {
             if let Some((row, transfer)) = run.get_state().get_receipt(index).zip(order.legs[index].get_transfer()) {
                 let sequence = run.get_parts()[row.part_position][row.leg_index].receipt.outgoing_sequence;
                 let line_number = self.rows[order.row_indices[index]].line_number;
-                failures.insert((transfer.recipient, transfer.asset, transfer.amount.0), (sequence, line_number));
+                failures
+                    .entry((transfer.recipient, transfer.asset, transfer.amount.0))
+                    .or_default()
+                    .push((sequence, line_number));
             }
         }
         let own_prefixes: HashSet<_> = run.get_parts().iter().map(|part| part[0].parse_id().prefix).collect();
         let last_sequence = self.payer.get_audit().record.outgoing_sequence;
-        let first_sequence = failures.values().map(|(sequence, _)| sequence + 1).min().unwrap_or(u64::MAX);
+        let first_sequence = failures.values().flatten().map(|(sequence, _)| sequence + 1).min().unwrap_or(u64::MAX);
         let mut sequence = first_sequence.max(last_sequence.saturating_sub(MAX_COMPARED_RECEIPT_COUNT));
+        // One confirmation covers all rows, so the error must name them all.
+        let mut repeats = BTreeMap::new();
         while sequence <= last_sequence {
             let receipts = match self.payer.fetch_receipts(sequence, last_sequence).await? {
                 ReceiptPage::Receipts(receipts) if !receipts.is_empty() => receipts,
@@ -331,19 +345,23 @@ impl<'a> Batch<'a> {
             sequence += receipts.len() as u64;
             for later in receipts.iter().filter(|it| it.receipt.code == ResultCode::SUCCESS) {
                 let payment = later.receipt.get_payment().filter(|_| !own_prefixes.contains(&later.parse_id().prefix));
-                let failure = payment.and_then(|(it, _)| failures.get(&(it.recipient, it.asset, it.amount.0)));
-                if let Some((_, line_number)) =
-                    failure.filter(|(sequence, _)| *sequence < later.receipt.outgoing_sequence)
+                let key = payment.map(|(it, _)| (it.recipient, it.asset, it.amount.0));
+                let rows = key.and_then(|key| failures.get_mut(&key)).into_iter();
+                for (_, line_number) in
+                    rows.flat_map(|it| it.extract_if(.., |row| row.0 < later.receipt.outgoing_sequence))
                 {
-                    return Err(PayError::PossibleRepeat(*line_number, later.receipt.id));
+                    repeats.insert(line_number, later.receipt.id);
                 }
             }
         }
-        Ok(())
+        if repeats.is_empty() { Ok(()) } else { Err(PayError::PossibleRepeat(repeats)) }
     }
 
     async fn send_rows(&self, runs: &mut [Run<'_, Payer>]) -> Result<(), PayError> {
         self.prepare_runs(runs, true).await?;
+        if !self.has_due_actions(runs) {
+            return Ok(());
+        }
         if let Some((order, _)) = self
             .orders
             .iter()
@@ -384,6 +402,8 @@ impl<'a> Batch<'a> {
             order.row_indices.iter().zip(run.list_results()).for_each(|(index, result)| results[*index] = result);
         }
         let sent_id = results.iter().find(|it| it.outcome.is_none() && it.id.is_some()).and_then(|it| it.id);
+        let mut rows = self.rows.iter();
+        results.retain(|_| rows.next().is_some_and(|row| !row.is_refund_record()));
         BatchReport { results, error: result.err().map(|error| error.mark_unresolved(sent_id)) }
     }
 }
@@ -402,7 +422,8 @@ impl Payer {
     /// Executes those of `rows` that the batch `name` has not executed. An action that is not
     /// [combinable](Leg::is_combinable) must be the only row.
     pub async fn execute_rows(&self, name: &BatchName, rows: &[Row], options: BatchOptions) -> BatchReport {
-        let mut batch = match Batch::new(self, name, rows, options).await {
+        let all_rows = append_refund_records(self.get_account(), name, rows);
+        let mut batch = match Batch::new(self, name, &all_rows, options).await {
             Ok(batch) => batch,
             Err(error) => return BatchReport::from_error(rows.len(), error),
         };
@@ -422,11 +443,13 @@ impl Payer {
         rows: &[Row],
         options: BatchOptions,
     ) -> Result<Vec<RowResult>, PayError> {
-        let batch = Batch::new(self, name, rows, options).await?;
+        let rows = append_refund_records(self.get_account(), name, rows);
+        let batch = Batch::new(self, name, &rows, options).await?;
         let mut runs = batch.start_runs();
         batch.prepare_runs(&mut runs, true).await?;
         // A run whose ID has expired sends nothing, and only proves that.
-        for run in runs.iter_mut().filter(|run| run.has_due_rows() && !run.can_send()) {
+        let has_due_actions = batch.has_due_actions(&runs);
+        for run in runs.iter_mut().filter(|run| has_due_actions && run.has_due_rows() && !run.can_send()) {
             run.execute_rows(&mut RowBuilder::new(self)).await?;
         }
         batch.build_report(&runs, Ok(())).into_result()

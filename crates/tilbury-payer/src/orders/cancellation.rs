@@ -119,13 +119,15 @@ impl Payer {
         }
     }
 
-    /// Returns the asset of which the account has most base units.
+    /// Returns an asset that the account issues, in which a cancellation is free, or else that of which it has most base units.
     pub(crate) fn choose_fee_asset(&self) -> AssetId {
-        self.get_audit().record.balances.iter().max_by_key(|(_, amount)| *amount).map_or(STAKING_ASSET, |it| it.0)
+        let issued_index = self.get_fees().get_assets().iter().position(|asset| asset.issuer == self.get_account());
+        let largest_balance = self.get_audit().record.balances.iter().copied().max_by_key(|(_, amount)| *amount);
+        issued_index.map(|index| AssetId(index as u16)).or(largest_balance.map(|it| it.0)).unwrap_or(STAKING_ASSET)
     }
 
-    /// Uses the next key of the batch `name`, after which no run pays a further row of it. The default `fee_asset` is the one
-    /// of which the account has most base units.
+    /// Uses the next key of the batch `name`, after which no run pays a further row of it. The default `fee_asset` is one
+    /// that the account issues, or else that of which it has most base units.
     ///
     /// # Errors
     /// Returns [`PayError`] if the cancellation cannot be sent.

@@ -259,7 +259,7 @@ impl Batch<'_> {
 impl Payer {
     /// Sends those transactions of `file` that continue its batch. The report has each of [`TransactionFile::list_rows`].
     pub async fn execute_file(&self, file: &TransactionFile) -> BatchReport {
-        let rows = file.list_rows();
+        let rows = file.list_rows_with_records();
         let transactions = Vec::from_iter(file.transactions.iter().map(|signed| SignedTransaction {
             signed,
             id: signed.body.compute_id(&file.chain_id),
@@ -271,7 +271,7 @@ impl Payer {
         let options = BatchOptions { is_balance_checked: !is_joined, ..BatchOptions::default() };
         let mut batch = match Batch::new(self, &file.batch, &rows, options).await {
             Ok(batch) => batch,
-            Err(error) => return BatchReport::from_error(rows.len(), error),
+            Err(error) => return BatchReport::from_error(file.list_rows().len(), error),
         };
         batch.is_presigned = true;
         batch.accept_earlier_keys(&parts);

@@ -8,7 +8,7 @@ use crate::chain::Chain;
 use crate::error::PayError;
 use crate::funds::DueRow;
 use crate::gateways::Payer;
-use crate::row::{BatchName, Row};
+use crate::row::{BatchName, Row, append_refund_records};
 use crate::transaction_file::{FileTransaction, TransactionFile, derive_revocation_key};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
@@ -62,6 +62,12 @@ impl Payer {
         options: BatchOptions,
         day_count: u64,
     ) -> Result<TransactionFile, PayError> {
+        // A file without a name cannot be built again.
+        let rows = &*if *name == BatchName::Unnamed {
+            rows.into()
+        } else {
+            append_refund_records(self.get_account(), name, rows)
+        };
         let batch = Batch::new(self, name, rows, options).await?;
         let mut runs = batch.start_runs();
         batch.prepare_settled_runs(&mut runs, false).await?;
@@ -91,9 +97,10 @@ impl Payer {
             salt,
             valid_until_ms: options.order.get_limit_ms().into_iter().chain(id_end_ms).fold(midnight_ms, u64::min),
         };
+        let has_due_actions = batch.has_due_actions(&runs);
         let mut due_rows = Vec::new();
         for (order, run) in batch.orders.iter().zip(&runs) {
-            let due_indices = Vec::from_iter(run.get_state().iterate_due_rows());
+            let due_indices = Vec::from_iter(run.get_state().iterate_due_rows().filter(|_| has_due_actions));
             let sent_indices = (0..order.legs.len()).filter(|index| due_indices.binary_search(index).is_err());
             writer.file.sent_rows.extend(sent_indices.map(|index| rows[order.row_indices[index]].clone()));
             due_rows.push(Vec::from_iter(due_indices.iter().map(|index| &rows[order.row_indices[*index]])));

@@ -28,7 +28,7 @@ enum Command {
     /// The order of `exchange` or `hold create` is a batch too, and a placed hold counts as a paid row.
     #[command(after_help = EXAMPLE)]
     Cancel {
-        /// The asset in which the sender pays the fee. The default is the one of which it has most.
+        /// The asset in which the sender pays the fee. The default is one that it issues, or that of which it has most.
         #[arg(long, value_name = "CODE")]
         fee_asset: Option<String>,
         #[command(flatten)]

@@ -91,7 +91,7 @@ impl ChangeoverArguments {
 pub(super) struct Arguments {
     #[command(flatten)]
     sender: SenderArguments,
-    /// The asset in which the revocation's fee is paid. The default is the one of which the account has most.
+    /// The asset in which the revocation's fee is paid. The default is one that the account issues, or that of which it has most.
     #[arg(long, value_name = "CODE")]
     fee_asset: Option<String>,
     /// State that every payer of release 0.5.0 or earlier has stopped for this account at least five minutes ago.

@@ -116,7 +116,7 @@ fn offline_signer_shows_an_added_asset_only_with_the_proof_of_its_file() {
         workspace.write_file("copy.assets", file.to_string());
         let lines = workspace.run_command("transaction inspect rent.json --genesis genesis.json --assets copy.assets");
         let text = Value::from(lines).to_string();
-        assert!(text.contains("0.25 EUR") != text.contains("25 #2"), "{text}");
+        assert!(text.contains("0.25 EUR") != text.contains("25 base units of asset #2"), "{text}");
         text.contains("0.25 EUR")
     };
     assert!(shows_euros(&file));

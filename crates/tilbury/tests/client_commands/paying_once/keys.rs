@@ -131,6 +131,31 @@ fn cancellation_revokes_the_refund_rows_of_a_file_that_it_is_hidden_from() {
 }
 
 #[test]
+fn paid_refund_row_conflicts_with_each_edit_of_its_refund_cell() {
+    let sender = Sender::create();
+    let ids = ["5", "7", "9"].map(|amount| sender.run_transfer(&format!("--to TO --amount {amount}"))["id"].clone());
+    let write_refund = |id: &str| {
+        sender.workspace.write_file("refunds.csv", format!("recipient,amount,refund\n{},2,{id}\n", sender.address));
+    };
+    for (index, name) in ["online", "signed"].into_iter().enumerate() {
+        let file = format!("--file refunds.csv --batch {name}");
+        write_refund(ids[index].as_str().unwrap());
+        if name == "signed" {
+            let build = format!("transfer --account {} --asset USD {file} --unsigned refunds.json", sender.recipient);
+            sender.workspace.run_command(&sender.format_command(&build));
+            sender.workspace.run_command("transaction sign refunds.json --genesis genesis.json --key recipient.key");
+            sender.workspace.run_command(&sender.format_command("transaction submit refunds.json"));
+        }
+        let report = sender.run_transfer(&format!("--key recipient.key {file}"));
+        assert_eq!((&report["paid_count"], &report["paid_earlier_count"]), (&json!(1), &json!(index)));
+        for cell in ["", ids[2].as_str().unwrap()] {
+            write_refund(cell);
+            assert_eq!(sender.run_failing_transfer(&format!("--key recipient.key {file}")), json!([1, "conflict"]));
+        }
+    }
+}
+
+#[test]
 fn joined_files_execute_together_or_not_at_all() {
     let sender = Sender::create();
     let workspace = &sender.workspace;
