@@ -30,6 +30,7 @@ These figures are from a prototype, on one busy Zen 4 machine with AVX-512 hidde
 | Half-size scalars | At most 0.6 µs. **The prototype accepted two invalid signatures**: copies with s + 1 and s - 1 get equal weights. | Rejected. `opposite_errors_do_not_cancel` tests that pair. |
 | 15 of 45 seats verify each batch | 3 times less work, on paper. A third of the stake could then forge a transfer, instead of two thirds. | Rejected. |
 | Half-aggregation | It saves 32 bytes and no CPU time, and a transfer could no longer be audited alone. | Rejected. |
+| Karatsuba's method on the even and the odd limbs | 83 instead of 109 multiply instructions, but 233 instead of 248 operations in all. On a busy Zen 5, hinted groups of 2,048 took 3.56, 2.63 and 2.58 µs, against 3.42, 2.56 and 2.61 at the same moments. | Rejected, as no gain. The [patch](patches/karatsuba-field-multiplication.patch) lacks the proof, whose intervals cannot show that its subtraction is not negative. |
 | Products in double-precision FMA | About 150 instead of 248 vector operations per multiplication, on paper | Not tried. Its proof would need floating-point rounding. |
 
 ## Choice
@@ -111,7 +112,7 @@ The following runs have all of those changes, but only three cores of the busy X
 With IFMA, the goal of 70% is missed. The last two runs of 0.5.0 without AVX-512 saturated the cores, and executed only 24,000/s and 26,000/s, so their ratios are no evidence for the goal of a half.
 **Signatures are now about 45% of a validator's time on the EPYC.** The ledger and the network take 5.4 µs there, so a third of 0.5.0's cost cannot be reached by signatures alone.
 
-A transaction that is in two batches is still verified twice. That is 1% of the national mix, and a cache of verdicts would add a look-up for every signature. It would have to be keyed by all signed bytes and the authorization, since an ID excludes the signatures.
+A transaction that is in two batches is [verified once](duplicate-transactions.md).
 
 ## Invalid signatures
 
