@@ -27,7 +27,7 @@ The seeded tests and the process tests forced these additions:
 | A gap can hide an assignment. | A bridge passes no gap. After `--skip-gap`, and after a fork, it needs a new assignment. |
 | Two copies of one database of 0.5.0 are converted. | They get different IDs, and only the first that is assigned inherits the payments since its cursor. The other stops until the operator says who pays them, because it can be the first one's restored backup. |
 | An operator passes `--first-sequence` for a takeover, as in 0.5.0, and the previous store restarts. | A bridge refuses that flag without `--adopt`. |
-| A new store is assigned a lane that a bridge of 0.5.0 has used. | On a chain of an earlier release, `lane assign` needs `--confirm-upgraded`. |
+| A new store is assigned a lane that a bridge of 0.5.0 has used. | `lane assign` needs `--confirm-upgraded`, and [leaves a claim](earlier-consumers.md). |
 | A recorded sale is refunded by another command, or before a restore. | `sale deliver` and `sale refund` read its refunds from the chain. |
 | A mistyped ID is assigned, so a period belongs to no store. | An ID ends with a checksum, which `lane assign` verifies. |
 | A bridge of 0.5.0 runs on a converted sink. | A `CHECK` on `max_sequence`, which only the new release raises, fails its commit. |
@@ -50,45 +50,54 @@ A program of 0.5.0 fails loudly: the commands need `tilbury upgrade`, the npm ti
 
 | | 0.5.0 | now |
 |---|--:|--:|
-| lines of `tilbury-consumer`, without tests and models | 8,190 | 6,721 |
+| commits, fsyncs and requests before a release, with one gateway | 2, 12, 1; the first sale 3, 17, 32 | 1, 5, 0 |
+| the same with three gateways | 2, 12, 5 to 9; the first sale 3, 17, 100 | THREE |
+| connections of a start, with one and with three gateways | 33, 97 | CONNECTIONS |
+| lines of `tilbury-consumer`, without its models | 8,114, and about 520 in the client | 7,407, of which 756 are migrations |
+| import cycles between its files, or between its top-level modules | | none |
 | lines of the C example | 784 | 626 |
-| words on backup and restore | about 1,500 | 270 |
-| webhook payments/s to a server that answers in 50 ms | 19 | 3,458 with `--webhook-batch 256`; 9,750 with 1000 |
+| words on backup and restore | about 1,500 | 252 |
+| webhook payments/s to a server that answers in 50 ms | 19 | 3,543, 3,574 and 3,576 with `--webhook-batch 256` |
 
-The webhook rates are one run each of a new terminal that reads 30,000 payments from a local devnet, in the `test` profile, on three cores that it shared with
-the devnet and other work. The server checked the order.
+`load/measure_consumer.py` of [the patch](patches/reproductions-receiving-once.patch) counts the system calls of a terminal in the 250 ms before each of four releases,
+and until 1 s after `current`. Its webhook runs are of a new terminal that reads 20,000 payments, in the `test` profile on four shared cores, and the server checks the
+order. The lines fell by only 14%, or 19% without the migrations of both: settlements, assignments and the explicit upgrade are new.
 
 ## What remains
 
-- A resumed snapshot of a terminal's memory releases again, and two running copies of a bridge's store both pay. Both are known issues with tests.
-- A terminal with several gateways still compares a payment's block with another gateway before it releases, for at most 0.5 s. That guards against
-  forks, not restores, and added about 100 ms in one benchmark run with three gateways. With one gateway, a release takes one commit and no request.
-- The npm watcher and the C library keep their start check, which refuses a first sequence number that is too high. It still depends on clocks.
-- With `CONSUMER_SEED_COUNT=2000`, the model of bridges passes. That of sales passes seeds 0 to 1,446, and fails at 1,447: a backup brings another machine's
-  clock error, so a sale expires at its opening, and its payment is parked. Nothing is released twice. The stored error is older than this change, but the
-  default expiry now exposes every invoice to it (`known_issue_clock_that_is_corrected_during_a_stop_…`). CI runs 100 seeds.
-- A test by another model found two cases that are now known issues:
-  - A bridge of 0.5.0 ignores assignments, so it pays beside a successor unless it is upgraded first. `lane assign` demands that
-    statement, but cannot verify it.
-  - An `invoice --wait` of 0.5.0 survives `tilbury upgrade`, and exits with 0 for a sale that is also listed as recorded.
+- A resumed snapshot of a terminal's memory releases again. [Two further cases](earlier-consumers.md) have no fix by design: two running copies of a bridge's store, and
+  a bridge of 0.5.0 that its operator has declared gone.
+- The npm watcher and the C library keep their start check, [for a measured reason](earlier-consumers.md#the-start-check-of-npm-and-c).
 - The seeded tests cover SQLite stores. Sinks have tests with mock gateways and with PostgreSQL.
-- The bridge of `devnet` and `bench` is assigned by a hidden method, without a transaction, so that its sequence numbers equal the load's. Their
-  terminals open no sales, so those runs check recording, and not releases.
+- The bridge of `devnet` and `bench` is assigned by a hidden method, without a transaction, so that its sequence numbers equal the load's.
+- No process test releases sales under random kills: `each_row_is_paid_and_fulfilled_once_…` imports its invoices, which are now only recorded.
 
 ## Reproductions
 
-[The patch](patches/reproductions-receiving-once.patch) adapts them to assignments and nonces. Only its author has checked that it keeps each trigger. They ran
-before the payers' change to one order ID, after which they also need `TILBURY_NEW_ORDER=1`.
+[The patch](patches/reproductions-receiving-once.patch) adapts them to assignments, nonces, the price of a name and the closed mesh. They need `TILBURY_NEW_ORDER=1`.
 
 | label | result |
 |---|---|
-| `@consumers` | 25 of 26 pass. `transaction_timeout_ends_bridges` needs PostgreSQL 17, and was not run. |
-| `@connectors` | The five cases of tills and three of consumers pass. `expired_delegate_blocks_checkpoints` fails in its setup, because its nodes do not become ready; the cause is not traced. The cases of contracts and of the npm payer were not run. |
-| `@positions` | Four pass. A gateway stored 9,616 of 10,000 offered positions/s with a slowed fsync, against 5,000 to 7,000 before. An edge still forwards few to a distant gateway, which only delays terminals of 0.5.0. |
-| retired | `one_customer_evicts_positions` and `interrupted_recovery_forgets_rollback` need a consumer's position. `account_at_its_limit_deletes_only_its_own_positions` and `restored_database_needs_no_flag_and_has_each_payout_once` cover their accidents. |
+| `@consumers` | All 26 pass, with PostgreSQL 17. |
+| `@connectors` | 24 of 25 pass. `npm_reports_paid_order_as_failed` is retired, because its trigger is a running payer of 0.4.0. The nodes of `expired_delegate_blocks_checkpoints` had not become ready because no validator listed the gateway. |
+| `@positions` | All 6 pass, with new terminals. A gateway stored 9,950 of 10,000 offered positions/s with a slowed fsync, against 5,000 to 7,000 before. An edge still forwards few to a distant gateway, which only delays terminals of 0.5.0. |
 
-The controls of 23 of these cases pass too. Two cases check a new rule: after a rollback, a bridge may print its `paid` lines again, and the C example its
-`payment` lines. `import_checkpoint_pins_replaced_operator_key` now freezes a terminal, because its fork is in a gap.
+Two cases check a new rule: after a rollback, a bridge may print its `paid` lines again, and the C example its `payment` lines.
+`import_checkpoint_pins_replaced_operator_key` now freezes a terminal, because its fork is in a gap.
+
+## Second reading
+
+A model that had not written the redesign read the whole patch. It also compared the names and the assertion counts of all consumer tests with those of 0.5.0, and read the
+bodies of eight deleted ones whose accident had no obvious successor, and the changes of `M/till/`, `acting_once.rs` and `crashes.rs`. It judged the other deleted tests by name.
+
+| finding | correction |
+|---|---|
+| `one_customer_evicts_positions` and `interrupted_recovery_forgets_rollback` were retired, although only cases with programs up to 0.4.0 may be. | Both keep their accident again, and check the new rule. |
+| The restored npm till and C terminal passed even if they had stopped recording. | Both cases require each payment again. |
+| `rolled_back_till_that_is_stopped_cancels_no_paid_invoice` had no successor, and **the product had regressed**: a restored till cancelled a sale that it had released, and parked the payment as `invoice_cancelled`, which invites a refund. | The exact payment of a cancelled sale of another run is parked as `invoice_possibly_paid`, in all three languages. `sale_that_is_cancelled_after_a_rollback_…` checks that. The cost is the same reason for a sale that really was cancelled before a restart. |
+| `corrected_first_sequence_hides_no_skipped_payment_from_a_list` was deleted, and its code was not. | It is restored. The reason is now `invoice_possibly_paid`, because skipped payments are no longer downloaded. |
+| The five `format_1_…` tests had one successor, for a terminal, which needs no flag. | `bridge_of_format_1_needs_a_first_sequence` |
+| `copy_does_not_report_an_invoice_as_unpaid_…`: a restored till lets an invoice expire for which its lost copy had accepted a parked payment. | None. An acceptance is not on the chain, so the restored disk equals one on which nobody accepted. The payment stays listed as parked. |
 
 ## Replaced and deleted tests
 
@@ -99,7 +108,7 @@ The mechanisms of these tests are deleted. Each row names the tests that now cov
 |---|---|---|
 | `M/operator.rs`, `M/transitions.rs` (`nothing_is_processed_twice_or_skipped_silently`, `each_sale_ends_once_across_restores_rollbacks_takeovers_and_forks`); `start_follows_the_decision_table` | seeded restores, clones, takeovers and forks | `M/sales.rs` and `M/bridges.rs`, each with `disabling_any_guard_causes_a_violation` |
 | `C/published_positions.rs`: the rollback tests, `known_issue_rollback_needs_a_gateway_with_the_position`, `known_issue_rollback_to_the_round_trip_before_a_commit_repeats_the_payment`; `P`: `gateway_reveals_a_rollback_of_the_database_and_both_markers` | a rollback of the whole disk | `only_the_run_that_has_seen_the_opening_releases_a_sale`, `rolled_back_bridge_starts_without_a_flag_and_credits_each_payment_once`, `rollback_of_the_whole_disk_releases_nothing_again_and_the_sale_is_settled_once` |
-| the same file: the clone and cancellation tests, `known_issue_clone_cancels_invoices_in_an_outage`; `P`: `restored_directory_of_an_earlier_release_cancels_no_paid_invoice` | a running copy; a lost cancellation | `clone_that_cancels_an_invoice_without_a_gateway_releases_nothing`, `M/sales.rs`. **A restored till can now cancel an invoice that its lost copy has released**; its payment is then parked. **Two running copies of a bridge are no longer detected**: `known_issue_copied_store_is_not_detected` |
+| the same file: the clone and cancellation tests, `known_issue_clone_cancels_invoices_in_an_outage`; `P`: `restored_directory_of_an_earlier_release_cancels_no_paid_invoice` | a running copy; a lost cancellation | `clone_that_cancels_an_invoice_without_a_gateway_releases_nothing`, `M/sales.rs`. A restored till can now cancel an invoice that its lost copy has released; see above. **Two running copies of a bridge are no longer detected**: `known_issue_copied_store_is_not_detected` |
 | the same file: the second-till and stranger tests, `known_issue_stranger_blocks_a_first_start`; `P`: `second_terminal_of_a_lane_is_refused_on_another_machine`, `postgres_sink_restarts_after_the_claim_of_a_stranger` | another consumer of the lane | `second_terminal_of_a_lane_releases_no_sale_of_the_first`, `bridge_of_a_stranger_neither_pays_nor_blocks_the_first_start`, `assignment_of_a_stranger_neither_starts_nor_stops_a_bridge` |
 | `C/succession.rs`, with `known_issue_replaced_consumer_that_keeps_running_keeps_acting`, `known_issue_replaced_consumer_restarts_at_open_gateways`, `known_issue_gateway_behind_an_edge_forges_a_claim` and `known_issue_rollback_hides_a_successor` | a replaced bridge runs, restarts or is rolled back | `replaced_bridge_pays_up_to_the_assignment_whether_it_runs_restarts_or_is_rolled_back`, `replaced_bridge_that_keeps_running_stops_at_the_assignment_and_after_its_rollback` |
 | `claim_of_its_predecessor_…`, `marker_of_a_new_sink_…`, the `postgres_takeover_…` tests, the three `postgres_sink_…` tests of replaced sinks, `known_issue_postgres_replaced_sink_restarts_at_open_gateways` | a sink replaces a store, or is replaced | `replaced_sink_pays_up_to_the_assignment_whether_it_runs_restarts_or_is_restored`, `postgres_replaced_sink_pays_no_payment_of_its_successor`, `postgres_sink_takes_over_from_a_database_…`, `postgres_sink_can_be_created_after_a_refused_creation_of_the_tables` |
@@ -122,4 +131,4 @@ These fault tests keep their faults, timing and seeds, and have other expectatio
 | `postgres_sink_of_two_bridges_…`, `answers_of_services_and_consumers_…` | The lane starts with an assignment. |
 | `till-faults.test.js` | The acceptance of a payment without a nonce is `recorded`. |
 | `payment_that_a_fork_puts_in_a_gap_is_not_paid` | It uses a terminal, because a bridge passes no gap. |
-| `M/till/` | It opens sales with nonces, and restores without an operator. |
+| `M/till/` | It opens sales with nonces. Its restore step is only a restart; `M/sales.rs` has the restores. |
