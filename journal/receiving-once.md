@@ -51,8 +51,8 @@ A program of 0.5.0 fails loudly: the commands need `tilbury upgrade`, the npm ti
 | | 0.5.0 | now |
 |---|--:|--:|
 | commits, fsyncs and requests before a release, with one gateway | 2, 12, 1; the first sale 3, 17, 32 | 1, 5, 0 |
-| the same with three gateways | 2, 12, 5 to 9; the first sale 3, 17, 100 | THREE |
-| connections of a start, with one and with three gateways | 33, 97 | CONNECTIONS |
+| the same with three gateways | 2, 12, 5 to 9; the first sale 3, 17, 100 | 1, 5, 0 |
+| connections of a start, with one and with three gateways | 33, 97 | 1, 1 |
 | lines of `tilbury-consumer`, without its models | 8,114, and about 520 in the client | 7,407, of which 756 are migrations |
 | import cycles between its files, or between its top-level modules | | none |
 | lines of the C example | 784 | 626 |

@@ -23,8 +23,7 @@ Your programs must handle these changes:
 - An invoice expires after 15 minutes, unless it has --expires-in-s.
 - A restored backup starts without a flag, and repeats lines and webhooks. Webhook bodies do not change.";
 const BRIDGE_CHANGES: &str = "\
-A restored backup now starts without a flag, and repeats `paid` lines and webhooks, so act on each once per `id`. Do not assign
-the lane if another bridge has processed later payments: this one would pay them too.";
+A restored backup now starts without a flag, and repeats `paid` lines and webhooks, so act on each once per `id`. Do not assign the lane if another bridge has processed later payments: this one would pay them too.";
 
 /// Convert the database of a stopped terminal or bridge, or a sink, that an earlier release has written.
 #[derive(clap::Args)]
