@@ -26,7 +26,7 @@ On a chain that started with version 6, `lane assign` asked for nothing. On ever
 | **The lane's claim** | It is read at each start, by databases and sinks. Chosen. |
 
 `lane assign` now reads the claim. If a gateway knows a consumer of 0.5.0 on the lane, the command needs `--confirm-upgraded` on any chain. It then leaves the highest possible claim.
-With the released binary, a bridge's database then refused to start at a restricted gateway, and warned at an open one. A sink of 0.5.0 was not run against the claim.
+With the released binary, a bridge's database then refused to start at a restricted gateway, and warned at an open one. A sink of 0.5.0 made the command need the flag, and then warned at an open gateway.
 The takeover markers on the bridge's own machine are not written any more.
 
 **No design covers the rest.** In one execution, the operator has deleted the old bridge. In the other, it runs on, connected only to a gateway of 0.5.0 that the successor does not list. It
@@ -56,7 +56,7 @@ fault after every restart. The offset is a fact about one clock, so the database
 all change the origin. The later of the two estimates then applies until the next audits, so an invoice can last too long, but a stale offset cannot shorten it. This also covers a correction under a running terminal.
 npm and C store no offset.
 
-The sales model passes seeds 0 to 3,999. OTHERSEEDS Seed 1,447 is a test of its own, which fails without the rule.
+The sales model passes seeds 0 to 3,999. The models of bridges and of one till pass 2,000 seeds each. Seed 1,447 is a test of its own, which fails without the rule.
 
 ## The start check of npm and C
 

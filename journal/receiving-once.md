@@ -82,7 +82,7 @@ order. The lines fell by only 14%, or 19% without the migrations of both: settle
 | `@connectors` | 24 of 25 pass. `npm_reports_paid_order_as_failed` is retired, because its trigger is a running payer of 0.4.0. The nodes of `expired_delegate_blocks_checkpoints` had not become ready because no validator listed the gateway. |
 | `@positions` | All 6 pass, with new terminals. A gateway stored 9,950 of 10,000 offered positions/s with a slowed fsync, against 5,000 to 7,000 before. An edge still forwards few to a distant gateway, which only delays terminals of 0.5.0. |
 
-Two cases check a new rule: after a rollback, a bridge may print its `paid` lines again, and the C example its `payment` lines.
+The controls of the nine cases that the second reading changed pass too. Two cases check a new rule: after a rollback, a bridge may print its `paid` lines again, and the C example its `payment` lines.
 `import_checkpoint_pins_replaced_operator_key` now freezes a terminal, because its fork is in a gap.
 
 ## Second reading
