@@ -1,6 +1,7 @@
 //! Payments, their outcomes, and the application that handles them.
 
 use rusqlite::Connection;
+use tilbury_client::{Event, EventKind};
 use tilbury_light::VerifiedReceipts;
 use tilbury_types::{
     Address, Amount, BlockId, ChainId, Lane, Receipt, Reference, ShortBytes, StoreId, TransactionId, Transfer,
@@ -8,8 +9,11 @@ use tilbury_types::{
 
 use crate::guard::Guard;
 
-/// Maximum number of events in one commit. An event has at most 64 payments.
-pub(crate) const MAX_GROUP_EVENT_COUNT: usize = 64;
+/// Maximum number of events in one commit.
+const MAX_GROUP_EVENT_COUNT: usize = 64;
+/// Number of payments from which a commit takes no further event. Its first payment waits about 30 ms for the others, and a
+/// disk with 20 ms per commit still stores 160,000 per second.
+const FULL_GROUP_PAYMENT_COUNT: usize = 8192;
 /// The reason for parking an assignment of the lane, which is nobody's payment.
 pub(crate) const ASSIGNMENT_REASON: &str = "lane_assignment";
 
@@ -60,6 +64,17 @@ pub(crate) fn list_payments(verified: &VerifiedReceipts) -> impl Iterator<Item =
     verified.get_receipts().iter().map(move |receipt| {
         Payment::from_receipt(receipt, block, timestamp_ms).expect("an incoming stream yields only payments")
     })
+}
+
+/// Returns whether an event that has already arrived may join the commit of `events`.
+pub(crate) fn can_extend_group(events: &[Event]) -> bool {
+    let count_payments = |event: &Event| match &event.kind {
+        EventKind::Receipts(verified) => Some(verified.get_receipts().len()),
+        _ => None,
+    };
+    events.last().and_then(count_payments).is_some()
+        && events.len() < MAX_GROUP_EVENT_COUNT
+        && events.iter().filter_map(count_payments).sum::<usize>() < FULL_GROUP_PAYMENT_COUNT
 }
 
 /// Logs that a store passes the payments from `first_sequence` to its assignment at `assignment_sequence`.

@@ -101,7 +101,9 @@ impl Database {
     }
 
     fn connect(path: &Path, flags: OpenFlags) -> Result<Self, StorageError> {
-        let mut connection = Connection::open_with_flags(path, flags | OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        // A `Connection` is not `Sync`, so SQLite need not lock a mutex in each call. This is also rusqlite's default.
+        let flags = flags | OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        let mut connection = Connection::open_with_flags(path, flags)?;
         let file = tilbury_files::LockedFile(path.into());
         connection.busy_handler(Some(move |attempt_index: i32| {
             WAITS_FOR_LOCKS.get() && tilbury_files::wait_for_lock_retry(&file, attempt_index.unsigned_abs())

@@ -3,8 +3,10 @@
 //! ```sh
 //! cargo build --release -p tilbury && cargo bench -p tilbury-gateway --bench largest_payee --no-run
 //! unshare --net benchmarks/transport/run-with-delay 100 0 \
-//!     cargo bench --offline -p tilbury-gateway --bench largest_payee -- "$PWD/target/release/tilbury" STATE_DIRECTORY
+//!     cargo bench --offline -p tilbury-gateway --bench largest_payee -- "$PWD/target/release/tilbury" STATE_DIRECTORY 0
 //! ```
+//!
+//! The last argument is the number of blocks that the largest payee misses before it starts.
 //!
 //! The blocks are executed in advance, and then reach the gateway with the timing of a real chain. A second terminal gets a few
 //! payments of each block, and further subscribers get one each and verify nothing. Each terminal has both of its connections
@@ -25,7 +27,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use scripted_chain::ScriptedChain;
 use tilbury_api::{ServerMessage, paths};
-use tilbury_gateway::GatewayConfig;
+use tilbury_gateway::{AccessConfig, GatewayConfig};
 use tilbury_ledger::fixture::derive_keyless_address;
 use tilbury_node::ChainEvent;
 use tilbury_types::{Action, Reference, ShortBytes, Transaction};
@@ -158,16 +160,19 @@ fn read_max_received_size() -> usize {
 #[tokio::main(worker_threads = 2)]
 async fn main() {
     let arguments = Vec::from_iter(std::env::args().skip(1).filter(|argument| argument != "--bench"));
-    let [executable, state_directory] = &arguments[..] else {
-        return println!("arguments: EXECUTABLE STATE_DIRECTORY");
+    let [executable, state_directory, offline_block_count] = &arguments[..] else {
+        return println!("arguments: EXECUTABLE STATE_DIRECTORY OFFLINE_BLOCK_COUNT");
     };
+    let offline_block_count: usize = offline_block_count.parse().unwrap();
     rlimit::increase_nofile_limit(u64::MAX).unwrap();
     // A terminal accepts headers that are up to a minute ahead, so the preparation may take any time below this.
     let genesis_time_ms = tilbury_client::get_unix_time_ms() + 55_000;
     let mut chain = ScriptedChain::start_with_genesis(GatewayConfig::default(), |genesis| {
         (genesis.parameters.genesis_time_ms, genesis.parameters.epoch_length) = (genesis_time_ms, 200);
+        genesis.parameters.max_block_transaction_count = SURGE_TRANSFER_COUNT as u32;
     });
     chain.config.listen_address = ([192, 0, 2, 1], 0).into();
+    chain.config.access = Some(AccessConfig::Open);
     chain.restart_gateway().await;
     let directory = tempfile::tempdir_in(state_directory).unwrap();
     std::fs::write(directory.path().join("genesis.json"), serde_json::to_vec(&*chain.genesis).unwrap()).unwrap();
@@ -185,8 +190,11 @@ async fn main() {
     for (recipient, arrivals) in arrivals[..SUBSCRIBER_COUNT].iter().enumerate() {
         tokio::spawn(run_subscriber(chain.address.clone(), recipient, arrivals.clone()));
     }
-    let terminals = [LARGEST_PAYEE, SMALL_PAYEE]
-        .map(|recipient| start_terminal(&chain, executable, directory.path(), recipient, arrivals[recipient].clone()));
+    let start_payee = |chain: &ScriptedChain, recipient: usize| {
+        start_terminal(chain, executable, directory.path(), recipient, arrivals[recipient].clone())
+    };
+    let small_terminal = start_payee(&chain, SMALL_PAYEE);
+    let mut large_terminal = (offline_block_count == 0).then(|| start_payee(&chain, LARGEST_PAYEE));
     tokio::time::sleep(Duration::from_secs(4)).await;
 
     chain.send_event(ChainEvent::Executed(chain.unfinalized_blocks[0].clone())).await;
@@ -202,7 +210,11 @@ async fn main() {
         tokio::time::sleep_until(due_time).await;
         chain.finalize_with_proof(proof).await;
         blocks.push((recipients, chain.last_finalization_time));
+        if blocks.len() == offline_block_count {
+            large_terminal = Some(start_payee(&chain, LARGEST_PAYEE));
+        }
     }
+    let terminals = [large_terminal.expect("OFFLINE_BLOCK_COUNT is at most the number of blocks"), small_terminal];
     let lateness = blocks.last().unwrap().1.saturating_duration_since(due_time.into_std());
     let payment_count = blocks.iter().flat_map(|(recipients, _)| recipients).filter(|it| **it == LARGEST_PAYEE).count();
     while arrivals[LARGEST_PAYEE].lock().len() < payment_count && due_time.elapsed() < Duration::from_secs(60) {
@@ -214,6 +226,8 @@ async fn main() {
         read_cpu_time(&terminals[0]) / payment_count as u32,
         read_max_received_size() / payment_count,
     );
+    let last_delay = *arrivals[LARGEST_PAYEE].lock().last().unwrap() - blocks.last().unwrap().1;
+    println!("the last payment was stored {last_delay:.0?} after its finality");
     for mut terminal in terminals {
         terminal.kill().unwrap();
         terminal.wait().unwrap();

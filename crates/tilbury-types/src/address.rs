@@ -5,11 +5,14 @@ use alloc::vec::Vec;
 use core::fmt;
 use core::str::FromStr;
 
+use arrayvec::ArrayString;
 use bech32::primitives::decode::CheckedHrpstring;
 use bech32::{Bech32m, Hrp};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 const ADDRESS_PREFIX: Hrp = Hrp::parse_unchecked("til");
+/// The prefix, the separator, 52 characters of payload and 6 of checksum.
+const ADDRESS_TEXT_LENGTH: usize = 62;
 
 /// An account's Ed25519 public key. Its text form is Bech32m with the prefix `til`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -31,7 +34,10 @@ pub enum AddressError {
 
 impl fmt::Display for Address {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        bech32::encode_lower_to_fmt::<Bech32m, _>(formatter, ADDRESS_PREFIX, &self.0).map_err(|_| fmt::Error)
+        // The encoder writes one character at a time, and a JSON serializer would escape each write separately.
+        let mut text = ArrayString::<ADDRESS_TEXT_LENGTH>::new();
+        bech32::encode_lower_to_fmt::<Bech32m, _>(&mut text, ADDRESS_PREFIX, &self.0).map_err(|_| fmt::Error)?;
+        formatter.write_str(&text)
     }
 }
 

@@ -86,7 +86,10 @@ macro_rules! define_bytes {
 
         impl core::fmt::Display for $name {
             fn fmt(&self, formatter: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
-                formatter.pad(&hex::encode(self.0))
+                // `hex::encode` appends one character at a time, which dominated the output of a busy terminal.
+                let mut digits = [0; 2 * $length];
+                hex::encode_to_slice(self.0, &mut digits).expect("the buffer has two digits per byte");
+                formatter.pad(core::str::from_utf8(&digits).expect("hexadecimal digits are ASCII"))
             }
         }
 

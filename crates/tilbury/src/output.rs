@@ -10,6 +10,9 @@ use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder};
 /// Number of warnings that wait for standard error. Further ones are dropped.
 const MAX_QUEUED_WARNING_COUNT: usize = 1024;
 
+/// Size of the complete lines from which they are written. It is half of the default capacity of a pipe on Linux.
+const OUTPUT_BUFFER_SIZE: usize = 32 << 10;
+
 static WARNING_QUEUE: OnceLock<NonBlocking> = OnceLock::new();
 
 /// An outcome that is no success, and that a script tells from others by the process's exit `code`.
@@ -38,6 +41,23 @@ impl Output {
     pub(crate) fn print_result(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
         let line = if self.is_json { serde_json::to_string(value)? } else { text.to_string() };
         Ok(writeln!(std::io::stdout(), "{line}")?)
+    }
+
+    /// Prints each of `results` as [`Self::print_result`] does, with few system calls.
+    pub(crate) fn print_results(self, results: impl IntoIterator<Item: Serialize + Display>) -> anyhow::Result<()> {
+        let mut lines = Vec::new();
+        for result in results {
+            match self.is_json {
+                true => serde_json::to_writer(&mut lines, &result)?,
+                false => write!(lines, "{result}")?,
+            }
+            lines.push(b'\n');
+            if lines.len() >= OUTPUT_BUFFER_SIZE {
+                std::io::stdout().write_all(&lines)?;
+                lines.clear();
+            }
+        }
+        Ok(std::io::stdout().write_all(&lines)?)
     }
 
     /// Prints `message` to standard error.

@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::database::ConsumerDatabase;
 use crate::error::{ConsumerError, PositionError, StorageError};
-use crate::payment::{MAX_GROUP_EVENT_COUNT, PaymentHandler, PaymentRecord};
+use crate::payment::{PaymentHandler, PaymentRecord, can_extend_group};
 use crate::queries::{check_gap, is_temporary, prove_first_sequence};
 use crate::tables::consumer_row::{read_confirmed_client, read_pending_first_sequence, write_confirmed_client};
 use crate::tables::ranges::{self, Range};
@@ -431,9 +431,8 @@ impl<H: PaymentHandler> Consumer<H> {
     fn collect_group(&mut self, first_result: Result<Event, ClientError>) -> Result<Input, ConsumerError> {
         let (mut events, mut next_result) = (Vec::new(), Some(first_result));
         while let Some(Ok(event)) = next_result.take_if(|result| result.is_ok()) {
-            let can_extend = matches!(event.kind, EventKind::Receipts(_)) && events.len() + 1 < MAX_GROUP_EVENT_COUNT;
             events.push(event);
-            next_result = can_extend.then(|| self.subscription.receive_event().now_or_never()).flatten();
+            next_result = can_extend_group(&events).then(|| self.subscription.receive_event().now_or_never()).flatten();
         }
         if self.subscription.get_light_client().get_conflict().is_some()
             && let Some(Err(error)) = next_result

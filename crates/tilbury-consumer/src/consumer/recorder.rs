@@ -11,7 +11,7 @@ use tilbury_light::{LightClient, VerifiedAccount, VerifiedHeader, VerifiedReceip
 use tilbury_terminal::audit::AuditRecord;
 use tilbury_terminal::clock::{AuditAge, MIN_CLOCK_OFFSET_MS};
 use tilbury_terminal::ownership::{AssignmentSearch, LaneStatus, Ownership};
-use tilbury_types::{Height, Receipt};
+use tilbury_types::Height;
 
 use super::chain_clock::ChainClock;
 use crate::database::ConsumerDatabase;
@@ -28,7 +28,7 @@ use crate::tables::audit_record::{
 use crate::tables::checksum::add_to_checksum;
 use crate::tables::consumer_row::{check_role, read_ownership, read_pending_first_sequence, write_ownership};
 use crate::tables::ranges::{self, MISSING, Range, intersect_ranges};
-use crate::tables::records::insert_record;
+use crate::tables::records::RecordWriter;
 use crate::tables::{recovery, refunds};
 
 /// Time for which the refund of a parked payment is expected, so that frequent audits show it.
@@ -265,21 +265,19 @@ impl<H: PaymentHandler> Recorder<H> {
     ) -> Result<ControlFlow<()>, StorageError> {
         let database = &self.database.connection;
         let ownership = read_ownership(database)?.filter(|_| Guard::Successor.is_enabled());
-        let entries = list_payments(verified).zip(verified.get_receipts());
-        for (payment, receipt) in entries.take_while(|(payment, _)| payment.sequence <= self.last_sequence) {
-            if let Some(ownership) = ownership
-                && ownership.is_replaced_by(payment.sequence, payment.get_assigned_store())
-            {
-                if payment.sequence != self.read_next_sequence()? {
-                    return Err(StorageError::Corrupt("next_sequence differs from the subscription's"));
-                }
-                write_ownership(database, ownership.with_status(LaneStatus::Replaced))?;
-                return Ok(ControlFlow::Break(()));
-            }
-            ranges::advance_past(database, &(payment.sequence..=payment.sequence))?;
-            records.extend(self.apply_payment(payment, receipt)?);
-        }
-        Ok(ControlFlow::Continue(()))
+        let Some(range) = self.restrict_range(&get_range(verified)) else { return Ok(ControlFlow::Continue(())) };
+        let successor = ownership.and_then(|ownership| {
+            let mut payments = list_payments(verified).take_while(|payment| range.contains(&payment.sequence));
+            let assignment = payments.find(|it| ownership.is_replaced_by(it.sequence, it.get_assigned_store()))?;
+            Some((assignment.sequence, ownership.with_status(LaneStatus::Replaced)))
+        });
+        let last_sequence = successor.map_or(*range.end(), |(assignment_sequence, _)| assignment_sequence - 1);
+        // It checks the cursor even if the range is empty.
+        ranges::advance_past(database, &(*range.start()..=last_sequence))?;
+        self.apply_payments(verified, last_sequence, records)?;
+        let Some((_, replaced_ownership)) = successor else { return Ok(ControlFlow::Continue(())) };
+        write_ownership(database, replaced_ownership)?;
+        Ok(ControlFlow::Break(()))
     }
 
     /// Stores `page`, which fills part of a gap, in one transaction.
@@ -288,9 +286,7 @@ impl<H: PaymentHandler> Recorder<H> {
         let mut records = Vec::new();
         for verified in page {
             ranges::remove_missing(&transaction, &get_range(verified))?;
-            for (payment, receipt) in list_payments(verified).zip(verified.get_receipts()) {
-                records.extend(self.apply_payment(payment, receipt)?);
-            }
+            self.apply_payments(verified, u64::MAX, &mut records)?;
         }
         refunds::match_refunds(&transaction)?;
         transaction.commit()?;
@@ -336,25 +332,46 @@ impl<H: PaymentHandler> Recorder<H> {
         Ok(transaction.commit()?)
     }
 
-    /// Applies `payment` inside the open transaction. Returns its record, unless it has had its effect on an abandoned fork.
-    fn apply_payment(&self, payment: Payment, receipt: &Receipt) -> Result<Option<PaymentRecord>, StorageError> {
+    /// Applies the payments of `verified` up to `last_sequence` inside the open transaction, and appends the record of each,
+    /// unless it has had its effect on an abandoned fork.
+    ///
+    /// A statement costs about as much as a row, and the largest payee has 75,000 payments per block. So only the
+    /// handler and the insertion run for each payment (`journal/largest-payee.md`).
+    fn apply_payments(
+        &self,
+        verified: &VerifiedReceipts,
+        last_sequence: u64,
+        records: &mut Vec<PaymentRecord>,
+    ) -> Result<(), StorageError> {
         let database = &self.database.connection;
-        add_to_checksum(database, 1)?;
-        if let Some((outcome, accepted_reference)) = recovery::take_abandoned_outcome(database, &payment)? {
-            let record = PaymentRecord { accepted_reference, ..PaymentRecord::new(payment, outcome) };
-            insert_record(database, &record, receipt)?;
-            return Ok(None);
+        let first_sequence = *get_range(verified).start();
+        let can_repeat = recovery::can_repeat_payments(database, verified.get_block().get_height(), first_sequence)?;
+        let mut writer = RecordWriter::new(database)?;
+        let mut payment_count = 0;
+        let entries = list_payments(verified).zip(verified.get_receipts());
+        for (payment, receipt) in entries.take_while(|(payment, _)| payment.sequence <= last_sequence) {
+            payment_count += 1;
+            if can_repeat
+                && let Some((outcome, accepted_reference)) = recovery::take_abandoned_outcome(database, &payment)?
+            {
+                writer.insert_record(
+                    &PaymentRecord { accepted_reference, ..PaymentRecord::new(payment, outcome) },
+                    receipt,
+                )?;
+                continue;
+            }
+            let outcome = if payment.get_assigned_store().is_some() {
+                Outcome::Parked(ASSIGNMENT_REASON.into())
+            } else if can_repeat && recovery::is_possibly_processed(database, &payment)? {
+                Outcome::Parked("possibly_processed".into())
+            } else {
+                self.handler.handle_payment(database, &payment)?
+            };
+            let record = PaymentRecord::new(payment, outcome);
+            writer.insert_record(&record, receipt)?;
+            records.push(record);
         }
-        let outcome = if payment.get_assigned_store().is_some() {
-            Outcome::Parked(ASSIGNMENT_REASON.into())
-        } else if recovery::is_possibly_processed(database, &payment)? {
-            Outcome::Parked("possibly_processed".into())
-        } else {
-            self.handler.handle_payment(database, &payment)?
-        };
-        let record = PaymentRecord::new(payment, outcome);
-        insert_record(database, &record, receipt)?;
-        Ok(Some(record))
+        Ok(add_to_checksum(database, payment_count)?)
     }
 }
 

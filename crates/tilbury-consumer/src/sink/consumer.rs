@@ -13,7 +13,7 @@ use tilbury_terminal::ownership::{AssignmentSearch, LaneStatus, Ownership};
 use super::interface::{PaymentSink, SinkCursor, SinkError};
 use super::setup::SinkSetup;
 use crate::error::PositionError;
-use crate::payment::{LaneId, MAX_GROUP_EVENT_COUNT, Payment, PaymentRecord, list_payments, report_foreign_payments};
+use crate::payment::{LaneId, Payment, PaymentRecord, can_extend_group, list_payments, report_foreign_payments};
 use crate::queries::{self, has_refusal, is_abandoned};
 
 /// Time between two attempts at an unavailable sink, or at payments that no gateway has served.
@@ -355,8 +355,7 @@ async fn receive_group(subscription: &mut Subscription, events: &mut Vec<Event>)
     if events.is_empty() {
         events.push(subscription.receive_event().await?);
     }
-    while events.len() < MAX_GROUP_EVENT_COUNT
-        && matches!(events.last(), Some(Event { kind: EventKind::Receipts(_), .. }))
+    while can_extend_group(events)
         && let Some(result) = subscription.receive_event().now_or_never()
     {
         events.push(result?);

@@ -1,7 +1,7 @@
 //! The tables `payments` and `abandoned_payments`.
 
-use rusqlite::{Connection, Params, Row, params};
-use tilbury_types::{BlockId, Hash, Height, Receipt, ShortBytes, TransactionId, decode, encode};
+use rusqlite::{CachedStatement, Connection, Params, Row, params};
+use tilbury_types::{BlockId, Hash, Height, Receipt, ShortBytes, TransactionId, decode, encode_into};
 
 use super::checksum::add_to_checksum;
 use crate::error::StorageError;
@@ -77,24 +77,39 @@ pub(crate) fn read_refunds(database: &Connection, sequence: u64) -> rusqlite::Re
     database.prepare_cached(query)?.query_map([sequence], read_refund)?.collect()
 }
 
-/// Stores `record`, whose payment has `receipt`.
-pub(crate) fn insert_record(database: &Connection, record: &PaymentRecord, receipt: &Receipt) -> rusqlite::Result<()> {
-    let PaymentRecord { payment, outcome, accepted_reference, .. } = record;
-    let parked_reason = if let Outcome::Parked(reason) = outcome { Some(reason) } else { None };
-    // The account has paid an assignment to itself, so there is no refund to search for.
-    let is_fully_refunded = payment.get_assigned_store().is_some();
-    let values = params![
-        payment.sequence,
-        payment.block.height.0,
-        payment.block.hash.0,
-        encode(receipt),
-        parked_reason,
-        payment.timestamp_ms,
-        accepted_reference.as_ref().map(ShortBytes::as_slice),
-        is_fully_refunded,
-        *outcome == Outcome::Recorded,
-    ];
-    database.prepare_cached("INSERT INTO payments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")?.execute(values).map(drop)
+/// Inserts many records with one statement and one buffer.
+pub(crate) struct RecordWriter<'a> {
+    statement: CachedStatement<'a>,
+    encoded_receipt: Vec<u8>,
+}
+
+impl<'a> RecordWriter<'a> {
+    pub(crate) fn new(database: &'a Connection) -> rusqlite::Result<Self> {
+        let statement = database.prepare_cached("INSERT INTO payments VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
+        Ok(Self { statement, encoded_receipt: Vec::new() })
+    }
+
+    /// Stores `record`, whose payment has `receipt`.
+    pub(crate) fn insert_record(&mut self, record: &PaymentRecord, receipt: &Receipt) -> rusqlite::Result<()> {
+        let PaymentRecord { payment, outcome, accepted_reference, .. } = record;
+        let parked_reason = if let Outcome::Parked(reason) = outcome { Some(reason) } else { None };
+        // The account has paid an assignment to itself, so there is no refund to search for.
+        let is_fully_refunded = payment.get_assigned_store().is_some();
+        self.encoded_receipt.clear();
+        encode_into(receipt, &mut self.encoded_receipt);
+        let values = params![
+            payment.sequence,
+            payment.block.height.0,
+            payment.block.hash.0,
+            self.encoded_receipt,
+            parked_reason,
+            payment.timestamp_ms,
+            accepted_reference.as_ref().map(ShortBytes::as_slice),
+            is_fully_refunded,
+            *outcome == Outcome::Recorded,
+        ];
+        self.statement.execute(values).map(drop)
+    }
 }
 
 /// Stores that the merchant has handed over the goods of the invoice `reference` for the parked payment `sequence`.

@@ -163,6 +163,18 @@ fn has_equal_content(first: &Payment, second: &Payment) -> bool {
     (first.sender, &first.transfer) == (second.sender, &second.transfer)
 }
 
+/// Returns whether [`take_abandoned_outcome`] or [`is_possibly_processed`] can find any payment of the block at `height` from
+/// `first_sequence` on.
+pub(crate) fn can_repeat_payments(
+    database: &Connection,
+    height: Height,
+    first_sequence: u64,
+) -> rusqlite::Result<bool> {
+    let query = "SELECT 1 FROM consumer \
+                 WHERE max_uncertain_height >= ? OR max_uncertain_sequence >= ? OR EXISTS (SELECT 1 FROM abandoned_payments)";
+    database.prepare_cached(query)?.exists([height.0, first_sequence])
+}
+
 /// Returns whether `payment` can repeat one that was processed before the database was rewound.
 pub(crate) fn is_possibly_processed(database: &Connection, payment: &Payment) -> Result<bool, StorageError> {
     // The rerun of an order has its idempotency key, and usually another deadline. So does a later order with that name.

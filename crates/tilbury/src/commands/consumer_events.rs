@@ -73,17 +73,16 @@ impl<'a> EventPrinter<'a> {
     ) -> anyhow::Result<()> {
         let output = self.assets.output;
         // No outcome waits for the list of assets, so the first payment in an unknown asset is printed in base units.
-        for record in records {
-            let view = self.assets.create_view(self.role, record);
-            output.print_result(&view, &view)?;
-            // A program that reads only `released` lines would otherwise miss such payments without a trace in the log.
-            if record.outcome == Outcome::Recorded && !std::mem::replace(&mut self.has_explained_recording, true) {
-                output.print_warning(format_args!(
-                    "payment #{} is `recorded`, not `released`, because it is not for a sale that was opened during this run. Act \
-                     on such payments once per `id`, or settle them with `tilbury sale`",
-                    record.payment.sequence
-                ));
-            }
+        output.print_results(records.iter().map(|record| self.assets.create_view(self.role, record)))?;
+        // A program that reads only `released` lines would otherwise miss such payments without a trace in the log.
+        if let Some(record) = records.iter().find(|record| record.outcome == Outcome::Recorded)
+            && !std::mem::replace(&mut self.has_explained_recording, true)
+        {
+            output.print_warning(format_args!(
+                "payment #{} is `recorded`, not `released`, because it is not for a sale that was opened during this run. Act \
+                 on such payments once per `id`, or settle them with `tilbury sale`",
+                record.payment.sequence
+            ));
         }
         let assets = records.iter().map(|record| record.payment.transfer.asset);
         self.change_sender.send_modify(|max_asset| *max_asset = assets.fold(*max_asset, Ord::max));
