@@ -57,3 +57,37 @@ impl PendingDelivery {
         max_count.min(delivery.last_sequence - delivery.first_sequence + 1)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tilbury_ledger::fixture::GenesisBuilder;
+
+    use super::*;
+    use crate::push::ProofFormat;
+
+    /// Returns the number of receipts that are sent early of a delivery with `part_count` parts, the last with one receipt.
+    fn count_early_receipts(part_count: usize, part_size: usize) -> u64 {
+        let delivery = Arc::new(Delivery {
+            header: Arc::new(GenesisBuilder::new(4, 0, 3).build().0.build_header()),
+            first_sequence: 10,
+            last_sequence: 10 + 256 * (part_count as u64 - 1),
+            format: ProofFormat::Multiproof,
+            encoded_parts: vec![vec![0; part_size]; part_count].into(),
+        });
+        let mut pending = PendingDelivery::new(Arc::downgrade(&delivery));
+        assert!(!pending.has_next_part(11));
+        while pending.has_next_part(10) {
+            pending.build_next_frames();
+        }
+        pending.count_sent_receipts(&delivery)
+    }
+
+    #[test]
+    fn client_gets_the_parts_that_fit_its_limits() {
+        assert_eq!(count_early_receipts(3, 1), 2 * 256 + 1);
+        assert_eq!(count_early_receipts(MAX_PENDING_MESSAGE_COUNT + 2, 1), 256 * MAX_PENDING_MESSAGE_COUNT as u64);
+        assert_eq!(count_early_receipts(3, MAX_PENDING_SIZE / 2), 2 * 256);
+    }
+}
