@@ -46,29 +46,32 @@ impl GatewayPool {
         header: &Header,
         parameters: &ChainParameters,
     ) -> FeedVerdict {
+        let verdict = judge_feed(&read_states(&mut self.watch_feeds()), index, header);
+        let Some(verdict @ FeedVerdict::Behind(_)) = verdict.filter(|_| self.was_late(index)) else {
+            return self.wait_for_announcement(index, header, parameters).await;
+        };
+        // The gateway stays late only if this block is late too. The caller does not wait to find that out.
+        let (pool, header, parameters) = (self.clone(), header.clone(), *parameters);
+        tokio::spawn(async move { pool.wait_for_announcement(index, &header, &parameters).await });
+        verdict
+    }
+
+    /// Waits while the announcement of `header` by the gateway at `index` can be in transit, and records if it is late.
+    async fn wait_for_announcement(&self, index: usize, header: &Header, parameters: &ChainParameters) -> FeedVerdict {
         let mut feeds = self.watch_feeds();
-        let block = header.compute_id();
         let deadline = Instant::now() + self.estimate_transit_time(index);
         let mut has_expired = false;
         loop {
-            let states = read_states(&mut feeds);
-            let verdict = judge_feed(&states, index, block, header);
-            let is_final_verdict = match verdict {
-                FeedVerdict::Behind(block_count) => {
-                    // Unless some feed has the block, the delay can be the client's own.
-                    let is_announced = states.iter().any(|state| state.find_hash(block.height) == Some(block.hash));
-                    if is_announced && (has_expired || self.is_late(index, block_count, parameters)) {
+            match judge_feed(&read_states(&mut feeds), index, header) {
+                Some(FeedVerdict::Behind(block_count)) => {
+                    if has_expired || self.exceeds_transit_time(index, block_count, parameters) {
                         *self.late_until_times[index].lock() = Some(Instant::now() + LATENESS_DURATION);
-                        return verdict;
+                        return FeedVerdict::Behind(block_count);
                     }
-                    false
                 }
-                _ => true,
-            };
-            if is_final_verdict {
-                return verdict;
-            } else if has_expired {
-                return FeedVerdict::Unknown;
+                Some(verdict) => return verdict,
+                None if has_expired => return FeedVerdict::Unknown,
+                None => {}
             }
             let changes = feeds.iter_mut().flatten().map(|feed| feed.changed().boxed());
             has_expired = !matches!(timeout_at(deadline, select_all(changes)).await, Ok((Ok(()), ..)));
@@ -82,12 +85,16 @@ impl GatewayPool {
         (round_trip + ANNOUNCEMENT_ALLOWANCE).min(COMPARISON_TIMEOUT)
     }
 
-    /// Returns whether the gateway at `index` was recently late, or lacks more blocks than its distance explains.
-    fn is_late(&self, index: usize, missing_block_count: u64, parameters: &ChainParameters) -> bool {
+    /// Returns whether the gateway at `index` has recently failed to announce a proven block in time.
+    pub(crate) fn was_late(&self, index: usize) -> bool {
+        self.late_until_times[index].lock().is_some_and(|time| Instant::now() < time)
+    }
+
+    /// Returns whether the gateway at `index` lacks more blocks than its distance explains.
+    fn exceeds_transit_time(&self, index: usize, missing_block_count: u64, parameters: &ChainParameters) -> bool {
         // The first missing block has existed for a slot per later one.
         let delay_ms = missing_block_count.saturating_sub(1).saturating_mul(parameters.slot_duration_ms);
         Duration::from_millis(delay_ms) > self.estimate_transit_time(index)
-            || self.late_until_times[index].lock().is_some_and(|time| Instant::now() < time)
     }
 
     /// Returns for each gateway whether its feed keeps up with the others, or `None` if the feed does not show that. It
@@ -98,7 +105,7 @@ impl GatewayPool {
         let max_height = states.iter().filter_map(get_height).max().unwrap_or_default();
         let judge_timeliness = |(index, state): (usize, &FeedState)| match state {
             FeedState::Down { .. } => Some(false),
-            _ => get_height(state).map(|height| !self.is_late(index, max_height.0 - height.0, parameters)),
+            _ => get_height(state).map(|height| !self.exceeds_transit_time(index, max_height.0 - height.0, parameters)),
         };
         states.iter().enumerate().map(judge_timeliness).collect()
     }
@@ -112,22 +119,26 @@ fn read_states(feeds: &mut Feeds) -> Vec<FeedState> {
     feeds.iter_mut().map(|feed| feed.as_mut().map(|it| it.borrow_and_update().clone()).unwrap_or_default()).collect()
 }
 
-fn judge_feed(states: &[FeedState], index: usize, block: BlockId, header: &Header) -> FeedVerdict {
-    let state = &states[index];
+/// Returns what `states` show about the gateway at `index`, or `None` if it lacks the block of `header` and so does every
+/// other feed. The delay can then be the client's own.
+fn judge_feed(states: &[FeedState], index: usize, header: &Header) -> Option<FeedVerdict> {
+    let (state, block) = (&states[index], header.compute_id());
+    let has_block = |state: &FeedState| state.find_hash(block.height) == Some(block.hash);
     if let FeedState::Down { probe_time } = state {
         // After an outage of the client's own link, every probe has failed, and the gateways can be fine.
         let spans_probe = |other: &FeedState| {
             matches!(other, FeedState::Open { start_time, .. } if start_time <= probe_time)
                 && other.get_newest_block().is_some_and(|newest| newest.height.next() >= block.height)
         };
-        return if states.iter().any(spans_probe) { FeedVerdict::Down } else { FeedVerdict::Unknown };
+        return Some(if states.iter().any(spans_probe) { FeedVerdict::Down } else { FeedVerdict::Unknown });
     }
     match state.get_newest_block() {
-        Some(_) if state.find_hash(block.height) == Some(block.hash) => FeedVerdict::Confirmed,
+        Some(_) if has_block(state) => Some(FeedVerdict::Confirmed),
+        Some(newest) if newest.height < block.height && !states.iter().any(has_block) => None,
         Some(newest) if newest.height < block.height && is_ancestor(states, newest, header) => {
-            FeedVerdict::Behind(block.height.0 - newest.height.0)
+            Some(FeedVerdict::Behind(block.height.0 - newest.height.0))
         }
-        _ => FeedVerdict::Unknown,
+        _ => Some(FeedVerdict::Unknown),
     }
 }
 

@@ -98,7 +98,7 @@ impl Placement {
             let is_available = is_timely.unwrap_or_else(|| self.pool.is_available(index));
             ranks.push(Rank {
                 has_standing_connection: index == standing_index,
-                is_unusable: is_avoided || !is_available,
+                is_unusable: is_avoided || !is_available || self.pool.was_late(index),
                 overlap: self.pool.compare_domains(index, standing_index),
                 is_fallback: index != self.preferred_index,
             });
