@@ -17,8 +17,17 @@ pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The last part of [`SILENCE_TIMEOUT`], in which the gateways are asked for their status.
 pub(crate) const SILENCE_PROBE_TIMEOUT: Duration = Duration::from_millis(750);
-/// Time in which a gateway must claim to be caught up, before a client changes to it.
-pub(crate) const CAUGHT_UP_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time after which an idle connection is closed. It is below the usual idle timeouts of proxies, 50 s and 60 s.
+pub(crate) const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(45);
+/// Time without an answer after which the idle connections can be dead. A busy client stays below it, and so repeats no
+/// request to an overloaded gateway.
+pub(crate) const MIN_DOUBTFUL_IDLE_TIME: Duration = Duration::from_secs(1);
+/// Time beyond the round trip after which a request on such a connection is repeated on a new one.
+pub(crate) const REUSE_ALLOWANCE: Duration = Duration::from_millis(500);
+/// Time for which a host name's lookup is awaited if its last addresses are known.
+pub(crate) const RESOLUTION_ALLOWANCE: Duration = Duration::from_millis(250);
+/// Age up to which those addresses are used. RFC 8767 suggests one to three days.
+pub(crate) const MAX_ADDRESS_AGE: Duration = Duration::from_secs(3 * 24 * 60 * 60);
 /// Delay between the connection attempts to a host's addresses, as RFC 8305 recommends.
 pub(crate) const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// Default limit of the age of a gateway's latest final block.

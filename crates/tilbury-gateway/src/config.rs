@@ -7,10 +7,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tilbury_api::FailureDomain;
 use tilbury_types::{Address, ChainParameters};
-use tokio_rustls::TlsAcceptor;
 
 use crate::access::TokenVerifier;
 use crate::receipts::store::ReceiptRetention;
+use crate::tls::TlsAcceptor;
 use crate::watched_files::WatchedFiles;
 use crate::{AccessConfig, ArchiveStoreConfig, TlsConfig};
 

@@ -5,11 +5,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::crypto::ring::{self, kx_group};
+use rustls::crypto::{CryptoProvider, SupportedKxGroup};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::Acceptor;
+use rustls::{NamedGroup, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
@@ -60,13 +64,38 @@ fn build_acceptor(certificate_pem: &[u8], key_pem: &[u8]) -> Result<TlsAcceptor,
         return Err("tls.certificate_file has no PEM certificate".into());
     }
     let key = PrivateKeyDer::from_pem_slice(key_pem).map_err(|_| "tls.key_file has no unencrypted PEM private key")?;
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, as the clients do")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let mut config = (rustls::ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions())
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, key))
-        .map_err(|error| format!("tls.key_file is not a usable key of the first certificate: {error}"))?;
-    config.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into()];
-    Ok(Arc::new(config).into())
+    // Tickets need no memory, so every terminal can resume. That saves the signature and the certificate's bytes.
+    let ticketer = ring::Ticketer::new().map_err(|error| format!("cannot create the key of TLS tickets: {error}"))?;
+    let build_config = |group: &'static dyn SupportedKxGroup| {
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, as the clients do")]
+        let provider = Arc::new(CryptoProvider { kx_groups: vec![group], ..ring::default_provider() });
+        let mut config = (ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions())
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates.clone(), key.clone_key()))
+            .map_err(|error| format!("tls.key_file is not a usable key of the first certificate: {error}"))?;
+        config.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into()];
+        config.ticketer = ticketer.clone();
+        Ok((group.name(), Arc::new(config)))
+    };
+    let groups = [kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    Ok(TlsAcceptor(groups.into_iter().map(build_config).collect::<Result<_, String>>()?))
+}
+
+/// The settings for each key exchange group.
+///
+/// Given several groups, rustls selects P-384, which is the slowest, even if that takes a second ClientHello. A client
+/// sends a key share for the group that it lists first, so that group needs one round trip.
+#[derive(Clone)]
+pub(crate) struct TlsAcceptor(Arc<[(NamedGroup, Arc<ServerConfig>)]>);
+
+impl TlsAcceptor {
+    async fn accept_connection(&self, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+        let handshake = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let find_config = |group: &NamedGroup| self.0.iter().find(|(name, _)| name == group);
+        let offered_config = handshake.client_hello().named_groups().unwrap_or_default().iter().find_map(find_config);
+        // Without a common group, any of the settings sends the alert.
+        let (_, config) = offered_config.unwrap_or(&self.0[0]);
+        handshake.into_stream(config.clone()).await
+    }
 }
 
 /// Returns the stream of a new `socket`, after the handshake if the server has `tls`.
@@ -77,7 +106,7 @@ pub(crate) async fn accept_stream(
     socket.set_nodelay(true)?;
     let Some(acceptor) = tls.map(|files| files.get_value().clone()) else { return Ok(Either::Left(socket)) };
     // The box keeps the state of a handshake out of the task of every connection.
-    let handshake = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)));
+    let handshake = Box::pin(tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept_connection(socket)));
     let mut stream = Box::new(handshake.await??);
     stream.get_mut().1.set_buffer_limit(Some(MAX_UNSENT_SIZE));
     Ok(Either::Right(stream))

@@ -26,6 +26,8 @@ use crate::socket::{create_socket, has_spare_descriptors};
 const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
 /// Maximum number of a name's addresses with which one dial tries a handshake.
 const MAX_HANDSHAKE_COUNT: usize = 8;
+/// With its headers, such a segment fits the minimum MTU of IPv6, which every tunnel carries.
+const SAFE_SEGMENT_SIZE: u32 = 1220;
 
 /// Dials `endpoint` once, and schedules the next dial.
 pub(crate) async fn run_dial(shared: Arc<Shared>, endpoint: Endpoint) {
@@ -54,19 +56,26 @@ pub(crate) async fn run_dial(shared: Arc<Shared>, endpoint: Endpoint) {
     }
 }
 
-async fn open_connection(address: SocketAddr) -> io::Result<(SocketAddr, TcpStream)> {
+async fn open_connection(address: SocketAddr, max_segment_size: Option<u32>) -> io::Result<(SocketAddr, TcpStream)> {
     let socket = create_socket(address)?;
     if !has_spare_descriptors(&socket) {
         return Err(io::ErrorKind::QuotaExceeded.into());
+    }
+    if let Some(size) = max_segment_size {
+        // The SYN announces it, so it limits both directions.
+        socket2::SockRef::from(&socket).set_tcp_mss(size)?;
     }
     Ok((address, socket.connect(address).await?))
 }
 
 /// Connects to one of `addresses`, trying them in turn until all have refused.
-async fn connect_socket(addresses: &[SocketAddr]) -> io::Result<(SocketAddr, TcpStream)> {
+async fn connect_socket(
+    addresses: &[SocketAddr],
+    max_segment_size: Option<u32>,
+) -> io::Result<(SocketAddr, TcpStream)> {
     // The first attempt has no shorter timeout than the dial, so that any round trip within that can succeed.
     let attempt_timeouts = iter::once(HANDSHAKE_TIMEOUT).chain(iter::repeat(2 * CONNECT_INTERVAL));
-    let start_attempt = |(duration, address)| timeout(duration, open_connection(address));
+    let start_attempt = |(duration, address)| timeout(duration, open_connection(address, max_segment_size));
     let mut next_attempts = attempt_timeouts.zip(addresses.iter().copied().cycle()).map(start_attempt);
     let (mut attempts, mut ticks, mut refusal_count) = (FuturesUnordered::new(), interval(CONNECT_INTERVAL), 0);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -111,12 +120,12 @@ impl Drop for OfferGuard<'_> {
 }
 
 /// Opens the connections of a session, all to the same one of `addresses`, which it removes.
-async fn connect_sockets(addresses: &mut Vec<SocketAddr>) -> io::Result<Vec<TcpStream>> {
-    let sockets = try_join_all(Route::ALL.map(|_| connect_socket(addresses))).await?;
+async fn connect_sockets(addresses: &mut Vec<SocketAddr>, max_segment_size: Option<u32>) -> io::Result<Vec<TcpStream>> {
+    let sockets = try_join_all(Route::ALL.map(|_| connect_socket(addresses, max_segment_size))).await?;
     let address = sockets[0].0;
     addresses.retain(|other| *other != address);
     let reconnect_socket = async |(socket_address, socket): (SocketAddr, TcpStream)| {
-        Ok(if socket_address == address { socket } else { connect_socket(&[address]).await?.1 })
+        Ok(if socket_address == address { socket } else { connect_socket(&[address], max_segment_size).await?.1 })
     };
     try_join_all(sockets.into_iter().map(reconnect_socket)).await
 }
@@ -145,9 +154,19 @@ async fn dial_address(
     endpoint: &Endpoint,
     addresses: &mut Vec<SocketAddr>,
 ) -> Result<(), ConnectionError> {
-    let sockets = timeout(HANDSHAKE_TIMEOUT, connect_sockets(addresses)).await??;
+    let peer = endpoint.network_key;
+    let has_black_hole = shared.peers.read().sessions.get(&peer).is_some_and(|session| session.has_black_hole());
+    if has_black_hole {
+        tracing::warn!(
+            %peer,
+            "the path to this peer seems to drop large TCP segments, so the next session limits them to {SAFE_SEGMENT_SIZE} \
+             bytes: correct the MTU, or set net.ipv4.tcp_mtu_probing = 1"
+        );
+    }
+    let max_segment_size = has_black_hole.then_some(SAFE_SEGMENT_SIZE);
+    let sockets = timeout(HANDSHAKE_TIMEOUT, connect_sockets(addresses, max_segment_size)).await??;
     let duration = shared.address_book.lock().get_handshake_timeout(endpoint);
-    let result = timeout(duration, offer_session(shared, endpoint.network_key, sockets)).await;
+    let result = timeout(duration, offer_session(shared, peer, sockets)).await;
     shared.address_book.lock().record_handshake(endpoint, result.is_err());
     result?
 }

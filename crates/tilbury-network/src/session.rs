@@ -37,6 +37,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Age below which a replacement session does not count as stalled. A cause that outlasts a replacement is in the path,
 /// and TCP needs some seconds to adapt to it.
 const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(10);
+/// Age below which the stall of a replacement session has the same cause as that of the session before it.
+const MAX_REPEATED_STALL_AGE: Duration = Duration::from_secs(60);
 /// A peer may send this much time's worth of its frame rate at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
 
@@ -307,6 +309,16 @@ impl Session {
                 || self.inspect_stream(route, MonitoredStream::is_stalled) == Some(true)
         };
         (!self.is_replacement || now - self.start_time >= MIN_REPLACEMENT_AGE) && Route::ALL.into_iter().any(is_stalled)
+    }
+
+    /// Returns whether the path seems to drop large TCP segments without an ICMP error: the peer is heard, but the data of
+    /// a replacement session gets no acknowledgement either.
+    pub(crate) fn has_black_hole(&self) -> bool {
+        let is_stalled = |route| self.inspect_stream(route, MonitoredStream::is_stalled) == Some(true);
+        self.is_replacement
+            && self.start_time.elapsed() < MAX_REPEATED_STALL_AGE
+            && self.is_responsive()
+            && Route::ALL.into_iter().any(is_stalled)
     }
 
     /// It must be called once per maintenance interval. Signers rely on the timeout being no longer than stated.

@@ -17,7 +17,9 @@ use tokio_util::task::AbortOnDropHandle;
 use super::http::{SocketLimits, WebSocket};
 use super::{Gateway, create_backoff, limit_response_time};
 use crate::GatewayError;
-use crate::timeouts::{MAX_FEED_RETRY_DELAY, MIN_FEED_RETRY_DELAY, MISSING_FEED_RETRY_DELAY, SILENCE_TIMEOUT};
+use crate::timeouts::{
+    MAX_FEED_RETRY_DELAY, MIN_FEED_RETRY_DELAY, MISSING_FEED_RETRY_DELAY, RESPONSE_TIMEOUT, SILENCE_TIMEOUT,
+};
 
 /// Number of blocks that a feed remembers. A payment in an older block is compared by a request.
 const MAX_BLOCK_COUNT: usize = 16;
@@ -108,10 +110,11 @@ impl CommitFeed {
 
 async fn follow_gateway(gateway: Arc<Gateway>, chain_id: ChainId, state: watch::Sender<FeedState>) -> Infallible {
     let mut delays = create_backoff(MIN_FEED_RETRY_DELAY, MAX_FEED_RETRY_DELAY);
+    let mut handshake_timeout = SILENCE_TIMEOUT;
     loop {
         let handshake =
             gateway.open_websocket(paths::COMMIT_FEED, chain_id, SOCKET_LIMITS, RetentionScope::AllGateways);
-        let is_missing = match limit_response_time(SILENCE_TIMEOUT, handshake).await {
+        let is_missing = match limit_response_time(handshake_timeout, handshake).await {
             Ok(Some(websocket)) => {
                 let Err(error) = read_feed(websocket, &state).await;
                 tracing::debug!(%gateway, %error, "the commit feed has ended");
@@ -122,6 +125,11 @@ async fn follow_gateway(gateway: Arc<Gateway>, chain_id: ChainId, state: watch::
             // A proxy does not pass WebSockets, or the gateway is of release 0.5.0.
             Ok(None) => true,
             Err(GatewayError::Refused(error)) => matches!(error.code, ErrorCode::NotFound | ErrorCode::Forbidden),
+            // The first attempt is short, so that a silent gateway is known before a payment. But the link can be slow.
+            Err(GatewayError::Timeout(_)) => {
+                handshake_timeout = RESPONSE_TIMEOUT;
+                false
+            }
             Err(_) => false,
         };
         if is_missing {

@@ -9,7 +9,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::header::{self, HeaderMap, HeaderName};
-use reqwest::{Client, Method, Request, RequestBuilder, Response, StatusCode, Url};
+use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tilbury_api::{
     ApiError, BINARY_MEDIA_TYPE, CHAIN_ID_HEADER, DELIVERY_DELAY_HEADER, ErrorCode, FAILURE_DOMAIN_HEADER,
@@ -27,11 +27,12 @@ use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 
 use super::backends::PrunedPositions;
 use super::commit_feed::CommitFeed;
+use super::link::{Link, LinkConfig};
 use super::remote_clock::RemoteClock;
 use super::throttle::Throttle;
 use crate::GatewayError;
 use crate::query::format_receipts_path;
-use crate::timeouts::CAUGHT_UP_PROBE_TIMEOUT;
+use crate::timeouts::RESPONSE_TIMEOUT;
 
 const MAX_REDIRECT_COUNT: usize = 10;
 const MAX_PAGE_LENGTH: u64 = tilbury_api::MAX_PAGE_RECEIPT_COUNT as u64;
@@ -49,49 +50,11 @@ pub(crate) struct SocketLimits {
     pub(crate) max_message_size: usize,
 }
 
-/// How connections to a gateway are made.
-#[derive(Clone)]
-pub(super) struct LinkConfig {
-    pub(super) tls: rustls::ClientConfig,
-    /// Whether the environment's proxy variables apply.
-    pub(super) uses_proxy: bool,
-    #[cfg(feature = "simulated-delay")]
-    pub(super) delay: Duration,
-}
-
-impl LinkConfig {
-    fn build_client(&self, url: &Url) -> Client {
-        // Heartbeats and timeouts detect a dead peer, and keepalive probes would triple an idle terminal's traffic.
-        let builder = super::http_client::create_builder(url, self.tls.clone(), self.uses_proxy).tcp_keepalive(None);
-        builder.build().expect("a client with a preconfigured rustls backend loads no resources")
-    }
-
-    /// Waits for `trip_count` simulated one-way delays.
-    #[cfg_attr(not(feature = "simulated-delay"), expect(unused_variables, reason = "a real link adds no delay"))]
-    async fn simulate_trips(&self, trip_count: u32) {
-        #[cfg(feature = "simulated-delay")]
-        if !self.delay.is_zero() {
-            tokio::time::sleep(self.delay * trip_count).await;
-        }
-    }
-
-    fn wrap_stream(&self, stream: impl ByteStream + 'static) -> Box<dyn ByteStream> {
-        #[cfg(feature = "simulated-delay")]
-        if !self.delay.is_zero() {
-            return Box::new(super::delay::DelayedStream::new(stream, self.delay));
-        }
-        Box::new(stream)
-    }
-}
-
 /// One untrusted gateway. Its methods have no timeout and no retry; see [`limit_response_time`]. It is displayed as its
 /// URL without credentials.
 pub struct Gateway {
     base_url: Url,
-    link: LinkConfig,
-    http_client: Mutex<Client>,
-    #[cfg(feature = "simulated-network")]
-    memory_connections: super::memory::MemoryConnections,
+    link: Link,
     /// The shortest time of a request, and of a WebSocket's handshakes, in microseconds.
     min_response_time_us: AtomicU64,
     min_handshake_time_us: AtomicU64,
@@ -134,11 +97,8 @@ impl Gateway {
     pub(super) fn new(base_url: Url, link: LinkConfig) -> Self {
         let [min_response_time_us, min_handshake_time_us] = [u64::MAX; 2].map(AtomicU64::new);
         Self {
-            http_client: Mutex::new(link.build_client(&base_url)),
-            #[cfg(feature = "simulated-network")]
-            memory_connections: Default::default(),
+            link: Link::new(base_url.clone(), link),
             base_url,
-            link,
             min_response_time_us,
             min_handshake_time_us,
             delivery_delay_ms: AtomicU32::new(0),
@@ -182,14 +142,12 @@ impl Gateway {
 
     /// Makes later requests use new connections, which a load balancer can route to another server.
     pub fn close_connections(&self) {
-        *self.http_client.lock() = self.link.build_client(&self.base_url);
-        #[cfg(feature = "simulated-network")]
-        self.memory_connections.close_connections();
+        self.link.close_connections();
     }
 
-    /// Returns whether the gateway claims, within a second, to be caught up.
+    /// Returns whether the gateway claims, within 5 s, to be caught up.
     pub async fn is_caught_up(&self) -> bool {
-        let status = limit_response_time(CAUGHT_UP_PROBE_TIMEOUT, self.probe_status()).await;
+        let status = limit_response_time(RESPONSE_TIMEOUT, self.probe_status()).await;
         status.is_ok_and(|status| status.is_caught_up)
     }
 
@@ -396,7 +354,7 @@ impl Gateway {
 
     fn build_request(&self, method: Method, path_and_query: &str) -> RequestBuilder {
         let url = format!("{}{path_and_query}", self.base_url.as_str().trim_end_matches('/'));
-        self.http_client.lock().request(method, url)
+        self.link.get_client().request(method, url)
     }
 
     fn build_scoped_request(&self, path_and_query: &str, scope: RetentionScope) -> RequestBuilder {
@@ -419,10 +377,9 @@ impl Gateway {
     /// Sends `request`, and repeats it at each redirection. The HTTP client would drop a submission at status 301 or 302, by
     /// turning it into a `GET` request.
     async fn follow_redirects(&self, request: RequestBuilder) -> Result<Response, GatewayError> {
-        let (client, request) = request.build_split();
-        let mut request = request?;
+        let mut request = request.build()?;
         for _ in 0..=MAX_REDIRECT_COUNT {
-            let response = self.execute_request(&client, request.try_clone().expect("no body is a stream")).await?;
+            let response = self.link.send_request(&request, self.get_round_trip().unwrap_or_default()).await?;
             let location = response.headers().get(header::LOCATION).filter(|_| response.status().is_redirection());
             let Some(url) = location.and_then(|value| request.url().join(value.to_str().ok()?).ok()) else {
                 if response.status().is_success() || response.status() == StatusCode::SWITCHING_PROTOCOLS {
@@ -436,14 +393,6 @@ impl Gateway {
             *request.url_mut() = url;
         }
         Err(GatewayError::Transport("too many redirects".into()))
-    }
-
-    async fn execute_request(&self, client: &Client, request: Request) -> Result<Response, GatewayError> {
-        #[cfg(feature = "simulated-network")]
-        if let Some(address) = super::memory::find_memory_address(request.url()) {
-            return self.memory_connections.send_request(address, request).await;
-        }
-        Ok(client.execute(request).await?)
     }
 
     async fn read_body(&self, mut response: Response, max_size: usize) -> Result<Bytes, GatewayError> {

@@ -142,11 +142,6 @@ impl MemoryConnections {
         let index = connections.iter().rposition(|(other, connection)| *other == address && connection.is_ready())?;
         Some(connections.remove(index).1)
     }
-
-    /// Makes later requests use new connections.
-    pub(super) fn close_connections(&self) {
-        self.0.lock().clear();
-    }
 }
 
 async fn open_connection(address: SocketAddr) -> Result<SendRequest<Body>, GatewayError> {

@@ -8,8 +8,10 @@ mod domains;
 mod fan_out;
 mod http;
 mod http_client;
+mod link;
 #[cfg(feature = "simulated-network")]
 pub(crate) mod memory;
+mod name_cache;
 mod pool;
 mod remote_clock;
 mod resolver;

@@ -11,7 +11,8 @@ use rustls::pki_types::CertificateDer;
 use tilbury_light::VerifiedHeader;
 use tokio::time::Instant;
 
-use super::http::{Gateway, LinkConfig};
+use super::http::Gateway;
+use super::link::LinkConfig;
 use super::tls;
 use crate::GatewayConfigError;
 

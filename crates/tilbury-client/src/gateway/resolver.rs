@@ -10,8 +10,9 @@ use futures_util::future::select_ok;
 use rand::seq::SliceRandom;
 use reqwest::Url;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 
+use super::name_cache::SYSTEM_NAMES;
 use crate::timeouts::CONNECTION_ATTEMPT_DELAY;
 
 /// A resolver for the HTTP client of one URL.
@@ -30,7 +31,7 @@ impl Resolve for ProbingResolver {
     fn resolve(&self, name: Name) -> Resolving {
         let port = self.url.port_or_known_default().filter(|_| self.url.host_str() == Some(name.as_str()));
         Box::pin(async move {
-            let mut addresses: Vec<_> = lookup_host((name.as_str(), 0)).await?.collect();
+            let mut addresses = SYSTEM_NAMES.resolve_name(name.as_str()).await?;
             let ipv4_count = addresses.iter().filter(|address| address.is_ipv4()).count();
             match port {
                 // The HTTP client races the two families itself.

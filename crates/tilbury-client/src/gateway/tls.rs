@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{
     ClientConfig, ConfigBuilder, DigitallySignedStruct, Error, RootCertStore, SignatureScheme, WantsVerifier,
@@ -12,8 +13,12 @@ use rustls::{
 
 use crate::GatewayConfigError;
 
+/// The client sends a key share for the first group. ring's default, P-384, costs a server about 1 ms more than X25519.
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, and the protocol does not rely on TLS")]
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| Arc::new(rustls::crypto::ring::default_provider()));
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
+});
 
 static SYSTEM_VERIFIER: LazyLock<Result<Arc<WebPkiServerVerifier>, GatewayConfigError>> = LazyLock::new(|| {
     let loaded = rustls_native_certs::load_native_certs();

@@ -60,3 +60,19 @@ async fn refused_transfer_reaches_every_gateway_without_a_retry_delay() {
     wait_until(|| submitter.get_pending_count() == 0).await;
     assert_eq!((chain.list_paid_amounts(), refusals.lock().clone()), (vec![7], vec![]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_on_an_idle_connection_that_gets_no_answer_is_repeated_on_a_new_one() {
+    let gateway = MockGateway::start(&MockChain::new(), Fault::None);
+    let pool = create_pool([&gateway]);
+    pool.get_gateway(0).fetch_status().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    // Only the request on the idle connection is lost.
+    gateway.set_fault(Fault::Hung);
+    let restore_gateway = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        gateway.set_fault(Fault::None);
+    };
+    let request = tokio::time::timeout(Duration::from_secs(1), pool.get_gateway(0).fetch_status());
+    assert!(tokio::join!(request, restore_gateway).0.unwrap().is_ok());
+}

@@ -1,13 +1,14 @@
-//! The gateway of a terminal's active connection, in virtual time.
+//! The gateways of a terminal's active connection and of a payer's copies, in virtual time.
 
 use std::time::Duration;
 
 use tilbury_client::{EventKind, Subscription, SubscriptionConfig};
-use tilbury_test_support::limit_time;
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_test_support::{limit_time, wait_until};
 
 use crate::commit_feeds::run_subscription;
+use crate::submitter::{start_submitter, submit_amount};
 use crate::subscription::subscribe_lane;
 
 /// The time in which the connection has reached its gateway, even if that was avoided at first.
@@ -92,4 +93,17 @@ async fn timely_feed_does_not_attract_the_connection_to_a_gateway_that_has_lied(
     chain.execute_transfers([build_transfer(1, "")]);
     limit_time(async { while !matches!(subscription.receive_event().await.unwrap().kind, EventKind::Receipts(_)) {} })
         .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn payer_copies_transfers_to_another_domain_and_not_to_the_nearest_gateway() {
+    let chain = MockChain::start();
+    let gateways = start_gateways(&chain, [(Some("a"), 0), (Some("a"), 0), (Some("b"), 20)]);
+    gateways[0].set_fault(Fault::DelayedDelivery);
+    let (submitter, _) = start_submitter(&chain, &create_pool(&gateways), Default::default());
+    // The submitter asks each gateway for its status when it starts.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    submit_amount(&chain, &submitter, 1).unwrap();
+    wait_until(|| submitter.get_pending_count() == 0).await;
+    assert_eq!(gateways.each_ref().map(MockGateway::get_received_count), [1, 0, 1]);
 }

@@ -13,7 +13,6 @@ use tilbury_network::socket::{create_socket, has_spare_descriptors};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use super::admission::Client;
@@ -23,7 +22,7 @@ use crate::background_runtime::BackgroundRuntime;
 use crate::config::ServerConfig;
 use crate::failure::{Failure, Result};
 use crate::service::ApiService;
-use crate::tls::accept_stream;
+use crate::tls::{TlsAcceptor, accept_stream};
 use crate::watched_files::WatchedFiles;
 
 /// Number of connections that wait for `accept`. The kernel lowers it to `net.core.somaxconn`.

@@ -3,12 +3,17 @@
 use std::time::{Duration, Instant};
 
 use rcgen::{CertifiedKey, KeyPair};
+use rustls::HandshakeKind;
+use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
+use rustls::crypto::{CryptoProvider, SupportedKxGroup};
 use tempfile::TempDir;
 use tilbury_api::{ServerMessage, paths};
 use tilbury_client::GatewayPool;
 use tilbury_gateway::{Gateway, GatewayConfig, TlsConfig};
 use tilbury_types::decode;
-use tokio::net::TcpSocket;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio_rustls::TlsConnector;
 
 use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address};
 
@@ -86,4 +91,43 @@ async fn subscriber_with_a_full_socket_gets_its_whole_backlog() {
         }
     }
     assert_eq!(receipt_count, 4000);
+}
+
+#[tokio::test]
+async fn handshake_uses_the_first_group_of_the_client_and_resumes_after_many_other_clients() {
+    // The default cache of rustls has 256 sessions.
+    const OTHER_CLIENT_COUNT: usize = 300;
+    let identity = generate_identity();
+    let (chain, _, _directory) = start_chain(&identity);
+    let create_connector = |kx_groups: &[&'static dyn SupportedKxGroup]| {
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(identity.cert.der().clone()).unwrap();
+        #[allow(deprecated, reason = "the gateway uses the same provider")]
+        let provider = CryptoProvider { kx_groups: kx_groups.into(), ..rustls::crypto::ring::default_provider() };
+        let builder =
+            rustls::ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
+        TlsConnector::from(std::sync::Arc::new(builder.unwrap().with_root_certificates(roots).with_no_client_auth()))
+    };
+    let run_handshake = async |connector: &TlsConnector| {
+        let socket = TcpStream::connect(&chain.address).await.unwrap();
+        socket.set_nodelay(true).unwrap();
+        let mut stream = connector.connect("127.0.0.1".try_into().unwrap(), socket).await.unwrap();
+        // The tickets precede the response.
+        stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n").await.unwrap();
+        stream.read_u8().await.unwrap();
+        let connection = stream.get_ref().1;
+        (connection.negotiated_key_exchange_group().unwrap().name(), connection.handshake_kind().unwrap())
+    };
+    // Clients of release 0.5.0 list P-384 first.
+    let group_lists = [[X25519, SECP384R1], [SECP384R1, X25519], [SECP256R1, SECP384R1]];
+    let connectors = group_lists.map(|groups| (groups[0].name(), create_connector(&groups)));
+    for (group, connector) in &connectors {
+        assert_eq!(run_handshake(connector).await, (*group, HandshakeKind::Full));
+    }
+    for _ in 0..OTHER_CLIENT_COUNT {
+        run_handshake(&create_connector(&[X25519])).await;
+    }
+    for (group, connector) in &connectors {
+        assert_eq!(run_handshake(connector).await, (*group, HandshakeKind::Resumed));
+    }
 }
