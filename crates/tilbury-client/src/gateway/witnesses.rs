@@ -63,12 +63,13 @@ impl GatewayPool {
         let mut has_expired = false;
         loop {
             match judge_feed(&read_states(&mut feeds), index, header) {
-                Some(FeedVerdict::Behind(block_count)) => {
-                    if has_expired || self.exceeds_transit_time(index, block_count, parameters) {
-                        *self.late_until_times[index].lock() = Some(Instant::now() + LATENESS_DURATION);
-                        return FeedVerdict::Behind(block_count);
-                    }
+                Some(FeedVerdict::Behind(block_count))
+                    if has_expired || self.exceeds_transit_time(index, block_count, parameters) =>
+                {
+                    *self.late_until_times[index].lock() = Some(Instant::now() + LATENESS_DURATION);
+                    return FeedVerdict::Behind(block_count);
                 }
+                Some(FeedVerdict::Behind(_)) => {}
                 Some(verdict) => return verdict,
                 None if has_expired => return FeedVerdict::Unknown,
                 None => {}
