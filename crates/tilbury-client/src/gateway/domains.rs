@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
+
 use super::GatewayPool;
 
 /// Gateways whose handshake times differ by less can be in one region.
@@ -35,7 +37,7 @@ impl GatewayPool {
         &self,
         failing_index: usize,
         indices: impl Iterator<Item = usize>,
-    ) -> impl Iterator<Item = usize> {
-        itertools::Itertools::min_set_by_key(indices, |index| self.compare_domains(*index, failing_index)).into_iter()
+    ) -> Vec<usize> {
+        indices.min_set_by_key(|index| self.compare_domains(*index, failing_index))
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
+use rand::seq::IndexedRandom;
 use tilbury_api::Refusal;
 use tokio::time::timeout;
 
@@ -24,8 +24,9 @@ const MAX_RESPONSE_DELAY: Duration = Duration::from_millis(150);
 const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(300);
 /// The delivery delay above which a gateway is slow.
 const MAX_DELIVERY_DELAY: Duration = Duration::from_millis(350);
-/// Age of a reported delivery delay. The transactions that the gateway accepted in that time can be delayed too.
-const REPORT_AGE: Duration = Duration::from_millis(200);
+/// Time before a reported delivery delay began in which accepted transactions can be delayed too. The gateway's probes are
+/// 250 ms apart, and a batch that has left it can still wait in a relay of its region.
+const REPORT_AGE: Duration = Duration::from_millis(600);
 /// Time for which a gateway counts as slow after the last sign of it.
 const SLOW_DURATION_MS: u64 = 1000;
 /// A full request above this size is part of an upload, which can exceed [`MAX_RESPONSE_DELAY`] on a healthy link.
@@ -177,10 +178,12 @@ impl Shared {
         indices.filter(|index| self.is_timely(*index))
     }
 
-    /// Iterates over the timely gateways that are the least likely to share the fault of the one at `slow_index`. Another
-    /// gateway of its region shows the same delay only once it has been given transactions.
-    fn iterate_alternatives(&self, slow_index: usize) -> impl Iterator<Item = usize> {
-        self.pool.select_independent_indices(slow_index, self.iterate_timely_indices(slow_index))
+    /// Returns the timely gateways that are the least likely to share the fault of the one at `slow_index`, nearest first.
+    /// Another gateway of its region shows the same delay only once it has been given transactions.
+    fn list_alternatives(&self, slow_index: usize) -> Vec<usize> {
+        let mut indices = self.pool.select_independent_indices(slow_index, self.iterate_timely_indices(slow_index));
+        indices.sort_by_cached_key(|index| self.routes[*index].gateway.get_round_trip().unwrap_or(DEFAULT_ROUND_TRIP));
+        indices
     }
 
     /// Queues the new `submission` of the slow gateway at `slow_index`.
@@ -192,17 +195,17 @@ impl Shared {
         self.enqueue_submission(slow_index, submission);
     }
 
-    /// Queues the unsent `submission` for a random timely gateway instead of the one at `slow_index`, if there is one.
-    /// The nearest one alone might not carry two gateways' load.
+    /// Queues the unsent `submission` for another gateway than the one at `slow_index`, if one is timely. The nearest one
+    /// alone might not carry two gateways' load, and the farthest adds a detour, so it is a random one of the nearer half.
     pub(super) fn divert_submission(&self, slow_index: usize, submission: Submission) {
-        let index = self.iterate_alternatives(slow_index).choose(&mut rand::rng());
-        self.enqueue_submission(index.unwrap_or(slow_index), submission);
+        let indices = self.list_alternatives(slow_index);
+        let index = indices[..indices.len().div_ceil(2)].choose(&mut rand::rng());
+        self.enqueue_submission(index.copied().unwrap_or(slow_index), submission);
     }
 
     /// Copies `submissions` of the gateway at `slow_index` to the nearest timely gateway, if there is one.
     fn send_copies<'a>(&self, slow_index: usize, submissions: impl IntoIterator<Item = &'a mut Submission>) {
-        let get_round_trip = |index: &usize| self.routes[*index].gateway.get_round_trip().unwrap_or(DEFAULT_ROUND_TRIP);
-        if let Some(index) = self.iterate_alternatives(slow_index).min_by_key(get_round_trip) {
+        if let Some(&index) = self.list_alternatives(slow_index).first() {
             self.enqueue_copies(index, submissions);
         }
     }

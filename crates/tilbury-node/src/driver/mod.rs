@@ -20,6 +20,8 @@ use crate::{NodeError, telemetry};
 
 /// Time between two measurements of the round trips, and between two samples for the metrics.
 const SAMPLE_INTERVAL_US: u64 = 500_000;
+/// Payers leave a gateway by its delivery delay, so the age of that figure adds to the latency of their transfers.
+const DELIVERY_DELAY_INTERVAL_US: u64 = 20_000;
 
 /// The replica's clocks.
 pub(crate) struct ReplicaClock {
@@ -51,6 +53,7 @@ impl Driver {
     /// Runs until it is dropped or a thread has stopped.
     pub(crate) async fn run_loop(&mut self) -> Result<(), NodeError> {
         let mut next_sample_us = 0;
+        let mut next_delivery_delay_us = 0;
         loop {
             let now_us = get_monotonic_us();
             if now_us >= next_sample_us {
@@ -58,6 +61,10 @@ impl Driver {
                 self.submit_input(ReplicaInput::Network(NetworkEvent::RoundTrips(self.outbox.list_round_trips())))
                     .await?;
                 self.publisher.publish_sample(&self.replica);
+            }
+            if now_us >= next_delivery_delay_us {
+                next_delivery_delay_us = now_us + DELIVERY_DELAY_INTERVAL_US;
+                self.publisher.publish_delivery_delay(&self.replica);
             }
             let timeout = Duration::from_micros(self.replica.get_next_deadline_us().saturating_sub(now_us));
             let input = self.inbox.receive_input(timeout).await?;

@@ -174,14 +174,17 @@ impl Publisher {
         });
     }
 
+    pub(super) fn publish_delivery_delay(&self, replica: &Replica) {
+        let delay_ms = u32::try_from(replica.get_mempool().get_delivery_delay_us() / 1000).unwrap_or(u32::MAX);
+        self.view.update_status(|status| status.delivery_delay_ms = status.vote_key.is_none().then_some(delay_ms));
+    }
+
     pub(super) fn publish_sample(&self, replica: &Replica) {
         let seats = replica.get_engine().list_seats();
         self.view.lateness.lock().record_sample(&seats, std::time::Instant::now());
         *self.view.seats.lock() = seats;
         *self.view.recovery_outcome.lock() = replica.get_engine().get_recovery_outcome().cloned();
         let mempool = replica.get_mempool().get_metrics();
-        let delay_ms = u32::try_from(mempool.delivery_delay_us / 1000).unwrap_or(u32::MAX);
-        self.view.update_status(|status| status.delivery_delay_ms = status.vote_key.is_none().then_some(delay_ms));
         *self.view.sample.lock() = Some(ReplicaSample {
             consensus: replica.get_engine().get_status(),
             mempool,
