@@ -10,7 +10,7 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 use parking_lot::Mutex;
 use tilbury_api::ReceiptStream;
 use tilbury_archive::ReceiptSelector;
-use tilbury_types::{Address, Height, Receipt, ReceiptProof, encode};
+use tilbury_types::{Address, Height, KeyedReceiptId, Receipt, ReceiptProof, encode};
 use tokio::sync::OnceCell;
 
 use crate::failure::Failure;
@@ -26,7 +26,7 @@ const LANE_MASK: u64 = (1 << 17) - 1;
 pub(crate) struct IndexedBlock {
     pub(crate) executed: Arc<dyn ReceiptBlock>,
     hasher: DefaultHashBuilder,
-    /// The index of each receipt, by the hash of each of its selectors.
+    /// The index of each receipt, by the hash of its selectors.
     selectors: OnceLock<HashTable<u32>>,
     /// The hash of each stream with the index of each of its receipts, in ascending order.
     streams: OnceLock<Vec<(u64, u32)>>,
@@ -70,14 +70,23 @@ impl IndexedBlock {
         &self.executed.get_receipts()[index as usize]
     }
 
+    /// Returns a hash that all selectors of one receipt share, so that it needs one entry. A key selects the first leg.
+    fn hash_selector(&self, selector: ReceiptSelector) -> u64 {
+        self.hasher.hash_one(match selector {
+            ReceiptSelector::Id(id) => {
+                let KeyedReceiptId { prefix, leg_index, .. } = KeyedReceiptId::from_id(&id);
+                (prefix, leg_index)
+            }
+            ReceiptSelector::Key(prefix) => (prefix, 0),
+        })
+    }
+
     fn get_selector_index(&self) -> &HashTable<u32> {
         self.selectors.get_or_init(|| {
-            let mut entries = Vec::with_capacity(self.executed.get_receipts().len());
-            for (index, Receipt { id, .. }) in (0..).zip(self.executed.get_receipts()) {
-                entries.extend(ReceiptSelector::iterate_matching(id).map(|it| (self.hasher.hash_one(it), index)));
-            }
-            let mut table = HashTable::with_capacity(entries.len());
-            for (hash, index) in entries {
+            let hashes =
+                Vec::from_iter(self.executed.get_receipts().iter().map(|it| self.hash_selector((&it.id).into())));
+            let mut table = HashTable::with_capacity(hashes.len());
+            for (index, hash) in (0..).zip(hashes) {
                 table.insert_unique(hash, index, |_| unreachable!("the table has capacity for all entries"));
             }
             table
@@ -87,7 +96,18 @@ impl IndexedBlock {
     /// Returns the index of the receipt of `selector`.
     pub(crate) fn find_receipt(&self, selector: ReceiptSelector) -> Option<u32> {
         let table = self.get_selector_index();
-        table.find(self.hasher.hash_one(selector), |index| selector.matches_id(&self.get_receipt(*index).id)).copied()
+        table.find(self.hash_selector(selector), |index| selector.matches_id(&self.get_receipt(*index).id)).copied()
+    }
+
+    /// Overlaps the cache misses of [`Self::find_receipt`] for `selectors`, and removes those that the block probably has.
+    pub(crate) fn warm_receipts(&self, selectors: &mut Vec<ReceiptSelector>) {
+        let (table, receipts) = (self.get_selector_index(), self.executed.get_receipts());
+        let hashes = Vec::from_iter(selectors.iter().map(|selector| self.hash_selector(*selector)));
+        let candidates = Vec::from_iter(hashes.into_iter().map(|hash| table.find(hash, |_| true)));
+        let found = Vec::from_iter(candidates.iter().flatten().map(|index| &receipts[**index as usize]));
+        std::hint::black_box(found.iter().fold(0, |sum, it| sum ^ u16::from(it.id.0[0] ^ it.id.0[31]) ^ it.code.0));
+        let mut candidates = candidates.into_iter();
+        selectors.retain(|_| candidates.next().flatten().is_none());
     }
 
     /// Returns the hash of `stream`. The streams of one account differ only in the bits of [`LANE_MASK`].

@@ -65,6 +65,7 @@ async fn find_transactions(
     let pending_blocks = state.prover.tips.pending_blocks.borrow().clone();
     let outcomes = state.prover.read_receipts(&state.queues.lookup_reads, move |reader, tip| {
         let confirmed = HeightRange { first_height: reader.unconfirmed_height.next(), last_height: tip.header.height };
+        reader.warm_recent(&selectors);
         let find_outcome = |selector| {
             let found = match selector {
                 ReceiptSelector::Id(id) => reader.find_receipt(&id, from_height)?,

@@ -168,6 +168,17 @@ impl LocalReader {
         self.stores.iter_mut().find_map(|reader| read(reader).transpose()).transpose()
     }
 
+    /// Overlaps the cache misses of searching the blocks in memory for `selectors`.
+    pub(crate) fn warm_recent(&self, selectors: &[ReceiptSelector]) {
+        let mut remaining = selectors.to_vec();
+        for block in self.recent.iter().rev() {
+            if remaining.len() < 2 {
+                return;
+            }
+            block.warm_receipts(&mut remaining);
+        }
+    }
+
     fn find_recent(&self, selector: ReceiptSelector) -> Option<(&IndexedBlock, u32)> {
         self.recent.iter().rev().find_map(|block| Some((&**block, block.find_receipt(selector)?)))
     }

@@ -11,6 +11,7 @@ use tilbury_types::Receipt;
 use super::key::{Entry, KeyHasher, MIN_WINDOW_SEQUENCE};
 use super::run::select_entries;
 use super::segment::{BlockSummary, CHUNK_RECEIPT_COUNT, Placement, Position};
+use super::sorting::sort_entries;
 
 /// Number of blocks from which the entries in memory become a run. A restart reads at most this many blocks.
 pub(super) const MAX_MEMORY_BLOCK_COUNT: usize = 64;
@@ -29,7 +30,7 @@ pub(super) struct MemoryRun {
 
 impl MemoryRun {
     pub(super) fn new(hasher: KeyHasher, block: BlockSummary, receipts: &[Receipt], placement: &Placement) -> Self {
-        let (mut entries, mut window_keys) = (Vec::with_capacity(3 * receipts.len()), HashSet::new());
+        let (mut entries, mut window_keys) = (Vec::with_capacity(4 * receipts.len()), HashSet::new());
         for (chunk, position) in receipts.chunks(CHUNK_RECEIPT_COUNT).zip(&placement.chunk_positions) {
             for (index, receipt) in chunk.iter().enumerate() {
                 ReceiptSelector::iterate_matching(&receipt.id).for_each(|selector| {
@@ -44,8 +45,7 @@ impl MemoryRun {
                 });
             }
         }
-        entries.sort_unstable();
-        Self { block, end_position: placement.end_position, entries }
+        Self { block, end_position: placement.end_position, entries: sort_entries(&entries) }
     }
 
     /// Returns the entries whose key is in `keys`. Interpolation touches about 4 cache lines, and bisection about 16.

@@ -18,6 +18,7 @@ mod reader;
 mod run;
 mod run_builder;
 mod segment;
+mod sorting;
 #[cfg(test)]
 mod tests;
 mod writer;

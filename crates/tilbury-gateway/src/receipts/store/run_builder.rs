@@ -21,6 +21,7 @@ use super::run::{ENTRY_SIZE, Run, RunSummary};
 use super::segment::{
     BLOCK_KIND, CHUNK_KIND, ChunkHeader, Position, RecoveredBlock, Result, is_damage, open_synced_segment, read_block,
 };
+use super::sorting::merge_entries;
 
 const SECRET_FORMAT: FileFormat = FileFormat { magic: *b"TLBYRKEY", version: 1 };
 const RUN_EXTENSION: &str = "run";
@@ -140,7 +141,8 @@ impl RunBuilder {
         let entry_count = count_entries(memory_runs) as u64;
         let summary = RunSummary { start_position, end_position, last_block, level: 0, entry_count };
         let path = self.allocate_run_path();
-        Run::write(&path, summary, true, memory_runs.iter().map(|run| run.entries.iter().copied()).kmerge().map(Ok))?;
+        let entries = merge_entries(memory_runs.iter().map(|run| &run.entries[..]).collect());
+        Run::write(&path, summary, true, entries.map(Ok))?;
         self.open_run(&path)
     }
 
