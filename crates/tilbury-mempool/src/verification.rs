@@ -158,7 +158,10 @@ fn check_submissions(
         let result = view.check_submission(&entry);
         (entry, result)
     };
-    let check_submission = |(id, entries): (_, Vec<_>)| (id, Vec::from_iter(entries.into_iter().map(check_entry)));
+    let check_submission = |(id, entries): (_, Vec<_>)| {
+        view.state.warm_admission(&entries);
+        (id, Vec::from_iter(entries.into_iter().map(check_entry)))
+    };
     let mut checked: Vec<_> = submissions.into_iter().map(check_submission).collect();
     let lists = checked.iter().map(|(_, entries)| {
         let unrefused = entries.iter().filter(|(_, result)| result.is_ok());

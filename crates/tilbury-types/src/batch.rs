@@ -54,6 +54,14 @@ impl Batch {
     /// # Errors
     /// Returns [`BatchError`] if `entries` is empty, too heavy or too large.
     pub fn new(entries: Vec<BatchEntry>) -> Result<Self, BatchError> {
+        Self::from_slice(&entries)
+    }
+
+    /// As [`Self::new`]. A batch copies the bytes of its entries, so it need not own them.
+    ///
+    /// # Errors
+    /// As [`Self::new`].
+    pub fn from_slice(entries: &[BatchEntry]) -> Result<Self, BatchError> {
         let mut bytes = Vec::with_capacity(COUNT_SIZE + entries.iter().map(|entry| entry.bytes.len()).sum::<usize>());
         encode_into(&(entries.len() as u32), &mut bytes);
         entries.iter().for_each(|entry| bytes.extend_from_slice(&entry.bytes));

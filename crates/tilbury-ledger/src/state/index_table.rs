@@ -63,6 +63,15 @@ impl IndexTable {
         self.slots.get(self.get_first_position(hash)).map_or(0, |slot| slot.load(Relaxed).into())
     }
 
+    /// Returns the first slot of `hash` and a later one, which together span the usual sequence of
+    /// [`Self::iterate_candidates`]. It reads neither.
+    #[inline]
+    pub(crate) fn locate_slots(&self, hash: u64) -> Option<[&AtomicU32; 2]> {
+        const USUAL_PROBE_COUNT: usize = 7;
+        let slots = &self.slots[self.get_first_position(hash)..];
+        Some([slots.first()?, slots.get(USUAL_PROBE_COUNT).or(slots.last())?])
+    }
+
     /// Returns the first index with `hash` for which `is_match` holds.
     #[inline]
     pub(crate) fn find_index(&self, hash: u64, is_match: impl Fn(u32) -> bool) -> Option<u32> {

@@ -8,14 +8,13 @@
 
 use std::hash::{DefaultHasher, Hasher};
 
-use hashbrown::HashMap;
-use hashbrown::hash_map::Entry;
 use tilbury_types::{
     AssetId, BatchEntry, Leg, STAKING_ASSET, SkipReason, StakingAction, TransactionError, TransactionId,
 };
 
+use super::probe_table::ProbeTable;
 use super::waiting::{WaitingEntry, WaitingTransactions};
-use crate::fees::{AssetList, AssetQuote, FinalView, Holding, Quote, get_fee_holding};
+use crate::fees::{AssetList, AssetQuote, FinalView, Quote};
 use crate::interface::SubmitError;
 
 /// The funded transactions that pay from one holding.
@@ -35,14 +34,35 @@ struct Reservation {
     signers_hash: u64,
 }
 
+/// The first 128 bits of an ID or of a sender's address, which nobody can match for another's. The replay window and the
+/// key table keep as many.
+type ShortKey = (u64, u64);
+
+fn to_short_key(bytes: &[u8; 32]) -> ShortKey {
+    let (words, _) = bytes.as_chunks();
+    (u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]))
+}
+
+fn to_reservation_key(entry: &BatchEntry) -> ShortKey {
+    to_short_key(&entry.get_id().0)
+}
+
+fn to_commitment_key(entry: &BatchEntry, asset: AssetId) -> (ShortKey, AssetId) {
+    (to_short_key(&entry.get_sender().0), asset)
+}
+
 #[derive(Debug, Default)]
 pub(super) struct AcceptedTransactions {
-    reservations: HashMap<TransactionId, Reservation>,
-    commitments: HashMap<Holding, Commitment>,
+    reservations: ProbeTable<ShortKey, Reservation>,
+    commitments: ProbeTable<(ShortKey, AssetId), Commitment>,
     waiting: WaitingTransactions,
 }
 
 pub(super) fn hash_signers(entry: &BatchEntry) -> u64 {
+    // Nearly every transaction has only its sender's signature, and the ID determines the sender.
+    if entry.iterate_signatures().map(|(key, _)| key).eq([entry.get_sender()]) {
+        return 0;
+    }
     let mut hasher = DefaultHasher::new();
     entry.iterate_signatures().for_each(|(key, _)| hasher.write(&key.0));
     hasher.finish()
@@ -70,32 +90,39 @@ fn list_payments(entry: &BatchEntry) -> Costs {
 impl AcceptedTransactions {
     /// Returns whether `entry` is accepted with the same signers.
     pub(super) fn contains(&self, entry: &BatchEntry) -> bool {
-        self.reservations.get(entry.get_id()).is_some_and(|it| it.signers_hash == hash_signers(entry))
+        self.reservations.get_value(&to_reservation_key(entry)).is_some_and(|it| it.signers_hash == hash_signers(entry))
             || self.waiting.contains(entry)
     }
 
-    /// Overlaps the cache misses of the look-ups of `entries`, which is possible only in short loops.
+    /// Overlaps the cache misses of [`Self::contains`] for `entries`.
+    pub(super) fn warm_ids<'a>(&self, entries: impl Iterator<Item = &'a BatchEntry>) {
+        self.reservations.warm_keys(entries.map(to_reservation_key));
+    }
+
+    /// Overlaps the cache misses of adding or removing `entries`.
     pub(super) fn warm_entries<'a>(&self, entries: impl Iterator<Item = &'a BatchEntry> + Clone) {
-        let holdings = Vec::from_iter(entries.clone().map(get_fee_holding));
-        let weight: usize = holdings.iter().map(|holding| self.get_commitment(holding).weight).sum();
-        let reservations = entries.filter_map(|entry| self.reservations.get(entry.get_id()));
-        std::hint::black_box((weight, reservations.fold(0, |sum, it| sum ^ it.signers_hash)));
+        self.warm_ids(entries.clone());
+        self.commitments.warm_keys(entries.map(|entry| to_commitment_key(entry, entry.get_fee_asset())));
     }
 
     pub(super) fn contains_id(&self, id: &TransactionId) -> bool {
-        self.reservations.contains_key(id) || self.waiting.contains_id(id)
+        self.has_reservation(id) || self.waiting.contains_id(id)
     }
 
-    fn get_commitment(&self, holding: &Holding) -> Commitment {
-        self.commitments.get(holding).copied().unwrap_or_default()
+    fn has_reservation(&self, id: &TransactionId) -> bool {
+        self.reservations.get_value(&to_short_key(&id.0)).is_some()
+    }
+
+    fn get_commitment(&self, entry: &BatchEntry, asset: AssetId) -> Commitment {
+        self.commitments.get_value(&to_commitment_key(entry, asset)).copied().unwrap_or_default()
     }
 
     /// Returns the amounts that `entry` would reserve, or `None` if it must wait.
     fn find_costs(&self, entry: &BatchEntry, quote: Option<Quote>) -> Option<Costs> {
-        let quote = quote.filter(|_| !self.reservations.contains_key(entry.get_id()))?;
+        let quote = quote.filter(|_| !self.has_reservation(entry.get_id()))?;
         let payments = list_payments(entry);
         let compute_cost = |AssetQuote { asset, fee, balance }| {
-            let free_balance = balance.saturating_sub(self.get_commitment(&(entry.get_sender(), asset)).reserved_total);
+            let free_balance = balance.saturating_sub(self.get_commitment(entry, asset).reserved_total);
             // An overdraft pays only its fee.
             let add_amount = |cost, &(_, amount): &_| if amount <= free_balance - cost { cost + amount } else { cost };
             (fee <= free_balance).then(|| (asset, payments.iter().filter(|it| it.0 == asset).fold(fee, add_amount)))
@@ -105,7 +132,7 @@ impl AcceptedTransactions {
 
     /// Returns whether `entry` is funded or may wait. An offline transaction could wait for funds for days.
     pub(super) fn has_capacity(&self, view: &FinalView, entry: &BatchEntry) -> bool {
-        let may_wait = !entry.is_offline() || self.reservations.contains_key(entry.get_id());
+        let may_wait = !entry.is_offline() || self.has_reservation(entry.get_id());
         // The verification job reports why the state refuses a transaction.
         (may_wait && self.waiting.has_capacity(entry))
             || view.check_entry(entry).map_or(true, |quote| self.find_costs(entry, quote).is_some())
@@ -123,23 +150,24 @@ impl AcceptedTransactions {
         };
         let entry = waiting.entry;
         for (asset, cost) in &costs {
-            let commitment = self.commitments.entry((entry.get_sender(), *asset)).or_default();
+            let commitment = self.commitments.get_or_insert(to_commitment_key(&entry, *asset), Commitment::default);
             commitment.reserved_total += cost;
             commitment.weight += entry.get_weight();
         }
-        self.reservations.insert(*entry.get_id(), Reservation { costs, signers_hash: hash_signers(&entry) });
+        self.reservations
+            .get_or_insert(to_reservation_key(&entry), || Reservation { costs, signers_hash: hash_signers(&entry) });
         Some(entry)
     }
 
     /// Forgets the funded `entry` and its reservation.
     pub(super) fn remove_entry(&mut self, entry: &BatchEntry) {
-        for (asset, cost) in self.reservations.remove(entry.get_id()).into_iter().flat_map(|it| it.costs) {
-            let Entry::Occupied(mut commitment) = self.commitments.entry((entry.get_sender(), asset)) else { continue };
-            commitment.get_mut().reserved_total -= cost;
-            commitment.get_mut().weight -= entry.get_weight();
-            if commitment.get().weight == 0 {
-                commitment.remove();
-            }
+        let Some(reservation) = self.reservations.remove_if(&to_reservation_key(entry), |_| true) else { return };
+        for &(asset, cost) in &reservation.costs {
+            self.commitments.remove_if(&to_commitment_key(entry, asset), |commitment| {
+                commitment.reserved_total -= cost;
+                commitment.weight -= entry.get_weight();
+                commitment.weight == 0
+            });
         }
     }
 

@@ -33,7 +33,8 @@ impl Origin {
             allowance.add_unverified(&self.submissions.unverified_weights);
         }
         let view = environment.get_view();
-        self.warm_entries(entries.iter());
+        self.gate.usage.warm_senders(entries.iter().map(BatchEntry::get_sender));
+        self.accepted.warm_ids(entries.iter());
         view.state.warm_replay_window(&entries);
         let mut unverified = Vec::with_capacity(entries.len());
         let mut unverified_weights = RankTotals::default();
@@ -56,7 +57,7 @@ impl Origin {
         if unverified.is_empty() {
             return environment.effects.push(MempoolEffect::Reply(id, results.into_iter().flatten().collect()));
         }
-        self.submissions.add_submission(id, results, unverified, unverified_weights);
+        self.submissions.add_submission(id, view.state.get_header().height, results, unverified, unverified_weights);
     }
 
     /// Accepts the valid transactions of a job that read the final state at `checked_height`, and replies.
@@ -73,8 +74,10 @@ impl Origin {
         allowance.extend_for_verified();
         for (id, checked) in submissions {
             let view = environment.get_view();
-            let results = self.submissions.take_results(id);
-            self.warm_entries(checked.iter().map(|(entry, _)| entry));
+            let (screened_height, results) = self.submissions.take_results(id);
+            self.is_queue_outdated |= screened_height != view.state.get_header().height;
+            self.gate.usage.warm_senders(checked.iter().map(|(entry, _)| entry.get_sender()));
+            self.accepted.warm_entries(checked.iter().map(|(entry, _)| entry));
             let is_current = view.state.get_header().height == checked_height;
             let accept_entry = |(entry, result): CheckedEntry| {
                 let id = *entry.get_id();
@@ -106,11 +109,5 @@ impl Origin {
 
     pub(super) fn find_rank(&self, entry: &BatchEntry) -> Rank {
         self.gate.usage.find_rank(&entry.get_sender(), entry.get_weight())
-    }
-
-    /// Overlaps the cache misses of the look-ups of `entries`.
-    fn warm_entries<'a>(&self, entries: impl Iterator<Item = &'a BatchEntry> + Clone) {
-        self.gate.usage.warm_senders(entries.clone().map(BatchEntry::get_sender));
-        self.accepted.warm_entries(entries);
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tilbury_types::BatchEntry;
+use tilbury_types::{BatchEntry, Height};
 
 use super::usage::RankTotals;
 use crate::environment::Environment;
@@ -31,8 +31,9 @@ fn compute_cost(entries: &[BatchEntry]) -> usize {
 
 #[derive(Debug, Default)]
 pub(super) struct Submissions {
-    /// The weights and the results of each submission. A transaction that needs verification has `None`.
-    results: BTreeMap<SubmissionId, (RankTotals, Vec<Option<SubmitResult>>)>,
+    /// For each submission: the final height at its arrival, its weights, and its results. A transaction that needs
+    /// verification has `None`.
+    results: BTreeMap<SubmissionId, (Height, RankTotals, Vec<Option<SubmitResult>>)>,
     /// Each with its cost. IDs ascend with the time of arrival.
     waiting: BTreeMap<SubmissionId, (usize, Vec<BatchEntry>)>,
     /// The cost of each waiting submission.
@@ -57,6 +58,7 @@ impl Submissions {
     pub(super) fn add_submission(
         &mut self,
         id: SubmissionId,
+        height: Height,
         results: Vec<Option<SubmitResult>>,
         entries: Vec<BatchEntry>,
         weights: RankTotals,
@@ -64,7 +66,7 @@ impl Submissions {
         let cost = compute_cost(&entries);
         self.waiting_count += cost;
         self.unverified_weights.add_totals(&weights);
-        self.results.insert(id, (weights, results));
+        self.results.insert(id, (height, weights, results));
         self.waiting.insert(id, (cost, entries));
         self.waiting_sizes.insert((cost, id));
     }
@@ -112,10 +114,10 @@ impl Submissions {
         self.running_job_count -= 1;
     }
 
-    /// Removes the submission `id`, whose job has ended, and returns its results.
-    pub(super) fn take_results(&mut self, id: SubmissionId) -> Vec<Option<SubmitResult>> {
-        let (weights, results) = self.results.remove(&id).expect("submission IDs are unique");
+    /// Removes the submission `id`, whose job has ended, and returns the final height at its arrival with its results.
+    pub(super) fn take_results(&mut self, id: SubmissionId) -> (Height, Vec<Option<SubmitResult>>) {
+        let (height, weights, results) = self.results.remove(&id).expect("submission IDs are unique");
         self.unverified_weights.subtract_totals(&weights);
-        results
+        (height, results)
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use hashbrown::HashSet;
-use tilbury_types::{Batch, TransactionId};
+use tilbury_types::{Batch, BatchEntry, TransactionId};
 
 /// Number of generations. A batch is normally final within three finalizations of its arrival.
 const GENERATION_COUNT: usize = 5;
@@ -24,8 +24,15 @@ impl RecentIds {
         Self(vec![HashSet::new(); GENERATION_COUNT].into())
     }
 
-    pub(super) fn contains(&self, id: &TransactionId) -> bool {
-        self.0.iter().any(|generation| generation.contains(&to_short_id(id)))
+    /// Returns whether it has each of `entries`.
+    pub(super) fn find_entries(&self, entries: &[BatchEntry]) -> Vec<bool> {
+        let ids = Vec::from_iter(entries.iter().map(|entry| to_short_id(entry.get_id())));
+        let mut are_found = vec![false; ids.len()];
+        // A short loop per generation overlaps the cache misses.
+        for generation in &self.0 {
+            are_found.iter_mut().zip(&ids).for_each(|(is_found, id)| *is_found |= generation.contains(id));
+        }
+        are_found
     }
 
     /// Adds the transactions of `batch`. A generation ends early once it has `max_generation_size` IDs.

@@ -58,6 +58,23 @@ fn known_transaction_costs_no_verification_and_none_of_its_senders_quota() {
 }
 
 #[test]
+fn transaction_that_becomes_final_during_its_job_or_in_the_queue_enters_no_batch() {
+    for is_job_held in [false, true] {
+        let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..3));
+        let executed = node.build_block(&[to_batch(&entries[1..2])], &[]).1;
+        // The first batch leaves at once, and the next one waits for its flush.
+        node.submit_entries(&entries[..1]);
+        node.held_jobs = is_job_held.then(Vec::new);
+        node.submit_input(MempoolInput::Submit(SubmissionId(1), entries[1..].to_vec()));
+        node.head = executed.id;
+        node.finalize_head();
+        node.release_jobs();
+        node.advance_time(64);
+        assert_eq!(node.take_sent_entries(), [entries[0].clone(), entries[2].clone()], "is_job_held: {is_job_held}");
+    }
+}
+
+#[test]
 fn transaction_of_an_empty_account_enters_a_batch_only_once_its_funding_is_final() {
     let (mut node, entries) = (Node::start_gateway(), build_entries(2, 0..1));
     node.spend_balances(&[2]);

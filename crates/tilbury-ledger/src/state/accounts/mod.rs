@@ -4,6 +4,7 @@
 //! [`AccountsVersion`]. The hashes are those of the binary tree of [`tilbury_types::state`].
 
 mod hash_tree;
+mod lookups;
 mod paged_list;
 mod path;
 mod rows;

@@ -1,6 +1,7 @@
 //! The accounts of one shard, updated in place. An undo log lets a reader see an earlier version.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicU32;
 
 use tilbury_types::Address;
 
@@ -71,6 +72,12 @@ impl Rows {
     #[inline]
     pub(super) fn guess_row(&self, prefix: PathPrefix) -> Option<u32> {
         self.row_indices.find_index(prefix.compute_table_hash(), |_| true)
+    }
+
+    /// See [`IndexTable::locate_slots`].
+    #[inline]
+    pub(super) fn locate_slots(&self, prefix: PathPrefix) -> Option<[&AtomicU32; 2]> {
+        self.row_indices.locate_slots(prefix.compute_table_hash())
     }
 
     /// Iterates over those of the first `row_count` rows that can have the short path of `prefix`, without reading them.

@@ -5,14 +5,13 @@
 
 use std::sync::Arc;
 
-use parking_lot::RwLockReadGuard;
 use tilbury_types::Address;
 
+use super::lookups::Lookup;
 use super::path::{PathPrefix, SHARD_COUNT, ShortPath, compute_path_prefixes};
 use super::rows::Rows;
 use super::version::AccountsVersion;
 use crate::FinalizedState;
-use crate::parallel::{WARM_GROUP_LENGTH, warm_cache};
 
 /// The accounts that one finalized state has. It holds in later states of the same ledger, until a snapshot replaces that.
 #[derive(Clone, Debug)]
@@ -28,46 +27,17 @@ struct Match {
     is_unique: bool,
 }
 
-type RowsGuard<'a> = RwLockReadGuard<'a, Rows>;
-
-impl AccountsVersion {
-    /// Calls `report_match` with the match of each of `prefixes` in order. A shard for which `lock_rows` returns `None`
-    /// has no match.
-    fn find_matches<'a>(
-        &'a self,
-        prefixes: &[PathPrefix],
-        lock_rows: impl Fn(&'a parking_lot::RwLock<Rows>) -> Option<RowsGuard<'a>>,
-        mut report_match: impl FnMut(Option<Match>),
-    ) {
-        let mut lookups = Vec::with_capacity(WARM_GROUP_LENGTH);
-        for group in prefixes.chunks(WARM_GROUP_LENGTH) {
-            // A lock is an atomic operation, which would keep the cache misses around it from overlapping.
-            lookups.extend(group.iter().map(|prefix| (*prefix, lock_rows(&self.store[prefix.get_shard_index()].rows))));
-            let iterate_locked = || lookups.iter().filter_map(|(prefix, rows)| Some((*prefix, rows.as_ref()?)));
-            warm_cache(iterate_locked().map(|(prefix, rows)| rows.load_slot(prefix)));
-            let mut candidates = [(None, false); WARM_GROUP_LENGTH];
-            for ((prefix, rows), candidate) in lookups.iter().zip(&mut candidates) {
-                let Some(rows) = rows else { continue };
-                let mut row_indices = rows.iterate_candidate_rows(*prefix, self.get_row_count(*prefix));
-                *candidate = (row_indices.next(), row_indices.next().is_some());
-            }
-            let load_row = |((_, rows), (row_index, _)): (&(_, Option<RowsGuard>), (Option<u32>, _))| {
-                Some(rows.as_ref()?.load_row(row_index?))
-            };
-            warm_cache(lookups.iter().zip(candidates).filter_map(load_row));
-            for ((prefix, rows), (row_index, is_ambiguous)) in lookups.drain(..).zip(candidates) {
-                report_match(rows.zip(row_index).and_then(|(rows, row_index)| match is_ambiguous {
-                    false => Some(Match { address: rows.get_newest(row_index).address, row_index, is_unique: true }),
-                    true => self.compare_candidates(&rows, prefix),
-                }));
-            }
+impl Lookup<'_> {
+    fn find_match(&self, version: &AccountsVersion) -> Option<Match> {
+        let (rows, row_index) = self.rows.as_ref().zip(self.row_index)?;
+        match self.is_ambiguous {
+            false => Some(Match { address: rows.get_newest(row_index).address, row_index, is_unique: true }),
+            true => version.compare_candidates(rows, self.prefix),
         }
     }
+}
 
-    fn get_row_count(&self, prefix: PathPrefix) -> u32 {
-        self.shards[prefix.get_shard_index()].rows.row_count
-    }
-
+impl AccountsVersion {
     /// The index keeps only a part of each hash, so several candidates are told apart by their paths.
     #[cold]
     fn compare_candidates(&self, rows: &Rows, prefix: PathPrefix) -> Option<Match> {
@@ -91,16 +61,21 @@ impl FinalizedState {
     ///
     /// It never waits: an address gets `None` too while the ledger writes to its shard.
     pub fn abbreviate_addresses(&self, addresses: &[Address], cutoff: &AccountCutoff) -> Vec<Option<ShortPath>> {
+        let accounts = &self.state.accounts;
         let prefixes = compute_path_prefixes(addresses.iter().copied());
         let mut short_paths = Vec::with_capacity(addresses.len());
-        let report_match = |found: Option<Match>| {
-            let index = short_paths.len();
+        let mut abbreviate_address = |lookup: &Lookup| {
+            let (index, found) = (short_paths.len(), lookup.find_match(accounts));
             let row_count = cutoff.row_counts[prefixes[index].get_shard_index()];
             let is_usable =
                 found.is_some_and(|it| it.is_unique && it.row_index < row_count && it.address == addresses[index]);
             short_paths.push(is_usable.then(|| prefixes[index].to_short_path()));
         };
-        self.state.accounts.find_matches(&prefixes, |rows| rows.try_read_recursive(), report_match);
+        accounts.visit_lookups(
+            &prefixes,
+            |rows| rows.try_read_recursive(),
+            |group| group.iter().for_each(&mut abbreviate_address),
+        );
         short_paths
     }
 
@@ -111,9 +86,10 @@ impl FinalizedState {
     pub fn resolve_short_paths(&self, short_paths: &[ShortPath]) -> Vec<Option<Address>> {
         let prefixes = Vec::from_iter(short_paths.iter().copied().map(PathPrefix::from_short_path));
         let mut addresses = Vec::with_capacity(short_paths.len());
-        let report_match = |found: Option<Match>| addresses.push(found.map(|it| it.address));
-        // A group can lock one shard twice, and the ledger can queue for that lock in between.
-        self.state.accounts.find_matches(&prefixes, |rows| Some(rows.read_recursive()), report_match);
+        let accounts = &self.state.accounts;
+        let resolve_group =
+            |group: &[Lookup]| addresses.extend(group.iter().map(|it| Some(it.find_match(accounts)?.address)));
+        accounts.visit_lookups(&prefixes, |rows| Some(rows.read_recursive()), resolve_group);
         addresses
     }
 }
