@@ -5,10 +5,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Ed25519Signature, TransactionError};
-
-/// Maximum number of keys in a [`SignerSet`], and of signatures of a transaction that is not a compound one.
-pub const MAX_SIGNER_COUNT: usize = 10;
+use crate::{Address, Ed25519Signature, MAX_SIGNER_COUNT, TransactionError, is_small_order_key};
 
 /// Consent to a transaction ID. Every signature is of [`crate::TransactionId::to_message`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,4 +69,8 @@ impl SignerSet {
 
 fn is_valid_key_list<'a>(keys: impl ExactSizeIterator<Item = &'a Address>, max_count: usize) -> bool {
     (1..=max_count).contains(&keys.len()) && keys.is_sorted_by(|first, second| first < second)
+}
+
+pub(crate) fn check_key(field_name: &'static str, key: &[u8; 32]) -> Result<(), TransactionError> {
+    if is_small_order_key(key) { Err(TransactionError::SmallOrderKey(field_name)) } else { Ok(()) }
 }

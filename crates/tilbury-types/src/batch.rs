@@ -6,14 +6,12 @@ use bytes::Bytes;
 
 use crate::batch_entry::EntryLayout;
 use crate::{
-    BatchEntry, ChainId, DecodeError, Domain, Hash, MessageList, TransactionError, TransactionId, decode, encode_into,
-    hash_bytes,
+    BatchEntry, ChainId, DecodeError, Domain, Hash, MAX_BATCH_TRANSACTION_COUNT, MessageList, TransactionError,
+    TransactionId, decode, encode_into, hash_bytes,
 };
 
 /// The size of the transaction count at the start of a batch.
 const COUNT_SIZE: usize = size_of::<u32>();
-/// Maximum weight of a batch of several transactions, and therefore their number. A heavier transaction is a batch alone.
-pub const MAX_BATCH_TRANSACTION_COUNT: usize = 2048;
 /// Maximum encoded size of a batch.
 pub const MAX_BATCH_SIZE: usize = COUNT_SIZE + MAX_BATCH_TRANSACTION_COUNT * crate::MAX_TRANSACTION_SIZE;
 

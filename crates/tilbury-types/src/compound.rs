@@ -1,6 +1,5 @@
 //! Compound transactions: instructions of one or more owners, with many legs, under one set of signatures.
 
-use alloc::boxed::Box;
 use alloc::string::ToString;
 use alloc::vec;
 use alloc::vec::Vec;
@@ -8,19 +7,11 @@ use alloc::vec::Vec;
 use borsh::io::{self, ErrorKind, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::transaction::check_key;
+use crate::authorization::check_key;
 use crate::{
-    Action, Address, Amount, AssetId, IdempotencyKey, KeyId, Leg, MAX_SIGNER_COUNT, TransactionError, TransactionId,
+    Address, Amount, AssetId, CompoundError, IdempotencyKey, KeyId, Leg, MAX_COMPOUND_SIZE, MAX_LEG_COUNT,
+    MAX_PARTY_COUNT, TransactionError, TransactionId,
 };
-
-/// Maximum number of legs of a transaction, and maximum sum of their weights.
-pub const MAX_LEG_COUNT: usize = 16_384;
-/// Maximum number of distinct accounts that authorize a transaction: its sender and the owners of its instructions.
-pub const MAX_PARTY_COUNT: usize = 8;
-/// Maximum number of signatures of a compound transaction.
-pub const MAX_COMPOUND_SIGNATURE_COUNT: usize = MAX_PARTY_COUNT * MAX_SIGNER_COUNT;
-/// Maximum encoded size of a [`Compound`]. With all its signatures, the transaction fits in a batch.
-pub const MAX_COMPOUND_SIZE: usize = 1_300_000;
 
 const ATOMIC_FLAG: u8 = 1;
 pub(crate) const OFFLINE_FLAG: u8 = 2;
@@ -61,52 +52,6 @@ pub struct Compound {
     pub max_fees: Vec<(AssetId, Amount)>,
     /// At least one instruction, in execution order.
     pub instructions: Vec<Instruction>,
-}
-
-/// A [`Compound`] is invalid in every state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CompoundError {
-    /// There are no legs or too many.
-    #[error("transaction has {0} legs, expected 1 to {MAX_LEG_COUNT}")]
-    LegCount(usize),
-    /// The legs weigh too much.
-    #[error("the legs have a weight of {0}, above the limit of {MAX_LEG_COUNT}")]
-    LegWeight(usize),
-    /// An instruction is empty.
-    #[error("an instruction has no legs")]
-    EmptyInstruction,
-    /// There are too many owners.
-    #[error("the sender and the owners are more than {MAX_PARTY_COUNT} accounts")]
-    TooManyParties,
-    /// The encoding is too large.
-    #[error("instructions have {0} bytes, above the limit of {MAX_COMPOUND_SIZE}")]
-    TooLarge(usize),
-    /// A leg for which [`Leg::is_combinable`] is false is not alone.
-    #[error(
-        "a staking or governance action other than a mint, burn, freeze or unfreeze must be its transaction's only leg"
-    )]
-    UncombinableLeg,
-    /// A [`Leg::Cancel`] is misplaced.
-    #[error("a cancellation must be the only leg of an instruction with an idempotency key")]
-    InvalidCancellation,
-    /// `max_fees` is unordered or repeats an asset.
-    #[error("max_fees must be in strictly ascending order of asset")]
-    UnorderedMaxFees,
-    /// `max_fees` is longer than the legs need. Otherwise a transaction's size would not be bounded by its weight.
-    #[error("max_fees has {0} items, which is more than the transaction has legs")]
-    TooManyMaxFees(usize),
-    /// An offline transaction does not limit one of its fees.
-    #[error("max_fees of an offline transaction lacks asset {0}")]
-    MissingMaxFee(AssetId),
-    /// `previous` is set without `is_offline`.
-    #[error("previous is set, but is_offline is false")]
-    PreviousWithoutOffline,
-    /// `unless_key` is set without `is_offline`.
-    #[error("unless_key is set, but is_offline is false")]
-    UnlessKeyWithoutOffline,
-    /// The body has the field of the older offline encoding.
-    #[error("offline_max_fee is set, but a compound transaction uses is_offline and max_fees")]
-    OfflineMaxFee,
 }
 
 impl Compound {
@@ -187,12 +132,6 @@ impl Compound {
             + u8::from(self.previous.is_some()) * PREVIOUS_FLAG
             + u8::from(!self.max_fees.is_empty()) * MAX_FEES_FLAG
             + u8::from(self.unless_key.is_some()) * UNLESS_KEY_FLAG
-    }
-}
-
-impl From<Compound> for Action {
-    fn from(compound: Compound) -> Self {
-        Self::Compound(Box::new(compound))
     }
 }
 

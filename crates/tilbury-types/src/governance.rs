@@ -6,18 +6,13 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::authorization::check_key;
 use crate::hash::Hash;
 use crate::state::{hash_state_root, is_valid_asset_definition};
-use crate::transaction::check_key;
 use crate::{
-    Address, Amount, AssetId, AssetRecord, Domain, MAX_BATCH_TRANSACTION_COUNT, SignerSet, Term, TransactionError,
+    Address, Amount, AssetId, AssetRecord, Domain, MAX_BLOCK_LIMIT, MIN_BLOCK_LIMIT, SignerSet, Term, TransactionError,
     hash_value,
 };
-
-/// The lowest block limit. A block must hold the largest batch.
-pub const MIN_BLOCK_LIMIT: u32 = MAX_BATCH_TRANSACTION_COUNT as u32;
-/// The highest block limit. A block must fit in memory.
-pub const MAX_BLOCK_LIMIT: u32 = 1 << 20;
 
 /// A protocol version with the first term in which it can take effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -5,11 +5,11 @@ use alloc::boxed::Box;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Action, Address, Amount, AssetId, Capture, Compound, GovernanceAction, GovernanceRequest, Hold, HoldId, Lane,
-    ReceiptDetail, Reference, STAKING_ASSET, Setting, ShortBytes, StakingAction, TransactionError, Transfer,
+    Address, Amount, AssetId, Capture, GovernanceAction, GovernanceRequest, Hold, HoldId, Lane, ReceiptDetail,
+    Reference, STAKING_ASSET, Setting, ShortBytes, StakingAction, TransactionError, Transfer,
 };
 
-/// One action of an [`crate::Instruction`]. The first three variants encode as those of [`Action`] do.
+/// One action of an [`crate::Instruction`]. The first three variants encode as those of [`crate::Action`] do.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Leg {
     /// A payment.
@@ -205,18 +205,5 @@ fn to_label(text: &str) -> Reference {
 impl From<Hold> for Leg {
     fn from(hold: Hold) -> Self {
         Self::Hold(Box::new(hold))
-    }
-}
-
-impl TryFrom<Action> for Leg {
-    type Error = Box<Compound>;
-
-    fn try_from(action: Action) -> Result<Self, Self::Error> {
-        match action {
-            Action::Transfer(transfer) => Ok(Self::Transfer(transfer)),
-            Action::Staking(action) => Ok(Self::Staking(action)),
-            Action::Governance(request) => Ok(Self::Governance(request)),
-            Action::Compound(compound) => Err(compound),
-        }
     }
 }

@@ -159,3 +159,22 @@ impl ChainParameters {
         Slot(time_ms.saturating_sub(self.genesis_time_ms) / self.slot_duration_ms)
     }
 }
+
+/// The parameters of an election.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ElectionLimits {
+    /// The size towards which elections move the validator set.
+    pub seat_count: u16,
+    /// Maximum number of new vote keys per election.
+    pub max_swap_count: u16,
+    /// Minimum bonded stake of an electable candidate.
+    pub minimum_stake: Stake,
+}
+
+impl ChainParameters {
+    /// Returns the limits that apply until the authority changes them.
+    pub fn get_initial_limits(&self) -> ElectionLimits {
+        let Self { seat_count, max_swap_count, minimum_stake, .. } = *self;
+        ElectionLimits { seat_count, max_swap_count, minimum_stake }
+    }
+}

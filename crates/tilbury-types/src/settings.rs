@@ -3,22 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::transaction::check_key;
-use crate::{ChainParameters, MAX_SEAT_COUNT, NetworkKey, Stake, Term, TransactionError};
+use crate::authorization::check_key;
+use crate::{ElectionLimits, MAX_SEAT_COUNT, NetworkKey, Stake, Term, TransactionError};
 
 /// Maximum number of gateways that the authority lists.
 pub const MAX_LISTED_GATEWAY_COUNT: usize = 256;
-
-/// The parameters of an election.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct ElectionLimits {
-    /// The size towards which elections move the validator set.
-    pub seat_count: u16,
-    /// Maximum number of new vote keys per election.
-    pub max_swap_count: u16,
-    /// Minimum bonded stake of an electable candidate.
-    pub minimum_stake: Stake,
-}
 
 /// Limits with the first term whose set is elected under them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -55,13 +44,5 @@ impl Setting {
 
     pub(crate) fn check_keys(&self) -> Result<(), TransactionError> {
         if let Self::ListGateway(network_key) = self { check_key("network key", &network_key.0) } else { Ok(()) }
-    }
-}
-
-impl ChainParameters {
-    /// Returns the limits that apply until the authority changes them.
-    pub fn get_initial_limits(&self) -> ElectionLimits {
-        let Self { seat_count, max_swap_count, minimum_stake, .. } = *self;
-        ElectionLimits { seat_count, max_swap_count, minimum_stake }
     }
 }

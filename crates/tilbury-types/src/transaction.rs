@@ -1,28 +1,19 @@
 //! Transactions: transfers, staking actions and governance actions that an account authorizes.
 
 use alloc::boxed::Box;
-use alloc::string::String;
 
 use borsh::de::EnumExt;
 use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 
+use crate::authorization::check_key;
 use crate::{
-    Address, Amount, AssetId, Authorization, BlsPublicKey, BlsSignature, ChainId, Compound, Domain, Ed25519SecretKey,
-    Ed25519Signature, GovernanceRequest, Lane, MAX_COMPOUND_SIGNATURE_COUNT, MAX_LANE_COUNT, MAX_SIGNER_COUNT,
-    NetworkKey, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, PROTOCOL_VERSION_4, ShortBytes, Stake, TransactionError,
-    hash_value, is_small_order_key,
+    Address, Amount, AssetId, Authorization, ChainId, Compound, Domain, Ed25519SecretKey, Ed25519Signature,
+    GovernanceRequest, Leg, MAX_COMPOUND_SIGNATURE_COUNT, MAX_OFFLINE_VALIDITY_MS, MAX_SIGNER_COUNT, MAX_VALIDITY_MS,
+    PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, PROTOCOL_VERSION_4, StakingAction, TransactionError, TransactionId,
+    Transfer, hash_value,
 };
 
-/// Maximum distance from a block's timestamp to the `valid_until_ms` of a transaction that it executes.
-pub const MAX_VALIDITY_MS: u64 = 5 * 60 * 1000;
-/// The same for an offline transaction. See [`TransactionBody::is_offline`].
-pub const MAX_OFFLINE_VALIDITY_MS: u64 = 7 * 24 * 60 * 60 * 1000;
-/// Maximum length of [`Endpoint::address`].
-pub const MAX_ENDPOINT_ADDRESS_LENGTH: usize = 255;
-/// Upper bound of the encoded size of a well-formed transaction, per signature, unless it is a compound one.
-pub const MAX_TRANSACTION_SIZE: usize = 640;
 /// The byte before [`TransactionBody::offline_max_fee`]. No [`Action`] has this tag.
 pub(crate) const OFFLINE_TAG: u8 = 255;
 
@@ -59,93 +50,6 @@ pub fn is_changeover_salt(salt: u64) -> bool {
     salt >> 48 == CHANGEOVER_SALT_PREFIX
 }
 
-define_bytes! {
-    /// The hash of the chain ID and a [`TransactionBody`]. It executes at most once.
-    TransactionId[32]
-}
-
-/// What a transfer pays for.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Reference {
-    /// No reference.
-    #[default]
-    None,
-    /// The recipient's invoice identifier.
-    Invoice(ShortBytes),
-    /// The partner-ledger address that the bridge pays.
-    PartnerAddress(ShortBytes),
-    /// The transfer that this one refunds.
-    Refund(TransactionId),
-}
-
-/// A payment to one lane of an account.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Transfer {
-    /// The credited account.
-    pub recipient: Address,
-    /// The recipient's lane, below [`MAX_LANE_COUNT`].
-    pub lane: Lane,
-    /// The asset of the amount and the fee.
-    pub asset: AssetId,
-    /// The credited amount. The sender pays the asset's fee in addition.
-    pub amount: Amount,
-    /// What the transfer pays for.
-    pub reference: Reference,
-}
-
-/// How peers reach and authenticate a node.
-#[derive(
-    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(deny_unknown_fields)]
-pub struct Endpoint {
-    /// The key that authenticates the node's connections.
-    pub network_key: NetworkKey,
-    /// `host:port`.
-    pub address: String,
-}
-
-/// A vote key with its proof of possession.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ProvenVoteKey {
-    /// The key. No candidate may have used it before.
-    pub vote_key: BlsPublicKey,
-    /// The proof of possession, bound to the owner.
-    pub possession_proof: BlsSignature,
-}
-
-/// The keys and address of a candidate's node.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Registration {
-    /// The vote key.
-    pub key: ProvenVoteKey,
-    /// The node's endpoint.
-    pub endpoint: Endpoint,
-}
-
-/// A change to the staking state. The sender is the candidate's owner, except in `Admit`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum StakingAction {
-    /// The authority account allows this owner to register.
-    Admit(Address),
-    /// Registers an admitted owner's node.
-    Register(Box<Registration>),
-    /// Moves funds from the balance to the bonded stake.
-    Bond(Stake),
-    /// Starts the unbonding of stake.
-    Unbond(Stake),
-    /// Moves stake whose unbonding is complete to the balance.
-    Withdraw,
-    /// Makes a jailed candidate electable again.
-    Unjail,
-    /// Replaces the vote key at a later election. This counts as a swap.
-    RotateVoteKey(Box<ProvenVoteKey>),
-    /// Replaces the network key and the address.
-    SetEndpoint(Box<Endpoint>),
-}
-
 /// What a transaction does.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Action {
@@ -157,42 +61,6 @@ pub enum Action {
     Governance(Box<GovernanceRequest>),
     /// Instructions with idempotency keys and many legs. It needs protocol version 4.
     Compound(Box<Compound>),
-}
-
-impl Transfer {
-    pub(crate) fn check_structure(&self) -> Result<(), TransactionError> {
-        (self.lane.0 < MAX_LANE_COUNT).then_some(()).ok_or(TransactionError::InvalidLane(self.lane))
-    }
-
-    pub(crate) fn check_keys(&self) -> Result<(), TransactionError> {
-        check_key("recipient", &self.recipient.0)
-    }
-}
-
-impl StakingAction {
-    fn get_endpoint(&self) -> Option<&Endpoint> {
-        match self {
-            Self::Register(registration) => Some(&registration.endpoint),
-            Self::SetEndpoint(endpoint) => Some(endpoint),
-            _ => None,
-        }
-    }
-
-    pub(crate) fn check_structure(&self) -> Result<(), TransactionError> {
-        let length = self.get_endpoint().map_or(0, |endpoint| endpoint.address.len());
-        (length <= MAX_ENDPOINT_ADDRESS_LENGTH).then_some(()).ok_or(TransactionError::AddressTooLong(length))
-    }
-
-    pub(crate) fn check_keys(&self) -> Result<(), TransactionError> {
-        match self {
-            Self::Admit(owner) => check_key("owner", &owner.0),
-            _ => self.get_endpoint().map_or(Ok(()), |endpoint| check_key("network_key", &endpoint.network_key.0)),
-        }
-    }
-}
-
-pub(crate) fn check_key(field_name: &'static str, key: &[u8; 32]) -> Result<(), TransactionError> {
-    if is_small_order_key(key) { Err(TransactionError::SmallOrderKey(field_name)) } else { Ok(()) }
 }
 
 impl Action {
@@ -261,15 +129,6 @@ impl ChainId {
     /// Returns the value of [`TransactionBody::chain_prefix`] on this chain.
     pub fn get_prefix(&self) -> [u8; 4] {
         [self.0[0], self.0[1], self.0[2], self.0[3]]
-    }
-}
-
-impl TransactionId {
-    /// Returns the bytes that the sender signs.
-    pub fn to_message(&self) -> [u8; 33] {
-        let mut message = [Domain::Authorization as u8; 33];
-        message[1..].copy_from_slice(&self.0);
-        message
     }
 }
 
@@ -383,6 +242,25 @@ impl Transaction {
             (Action::Compound(_), ..) => PROTOCOL_VERSION_4,
             (Action::Transfer(_) | Action::Staking(_), None, Authorization::Ed25519(_)) => PROTOCOL_VERSION_1,
             _ => PROTOCOL_VERSION_2,
+        }
+    }
+}
+
+impl From<Compound> for Action {
+    fn from(compound: Compound) -> Self {
+        Self::Compound(Box::new(compound))
+    }
+}
+
+impl TryFrom<Action> for Leg {
+    type Error = Box<Compound>;
+
+    fn try_from(action: Action) -> Result<Self, Self::Error> {
+        match action {
+            Action::Transfer(transfer) => Ok(Self::Transfer(transfer)),
+            Action::Staking(action) => Ok(Self::Staking(action)),
+            Action::Governance(request) => Ok(Self::Governance(request)),
+            Action::Compound(compound) => Err(compound),
         }
     }
 }

@@ -1,9 +1,9 @@
 //! The reasons for which a transaction is refused or skipped.
 
 use crate::{
-    Address, Amount, AssetId, CompoundError, ElectionLimits, KeyId, Lane, MAX_BLOCK_LIMIT, MAX_ENDPOINT_ADDRESS_LENGTH,
-    MAX_LANE_COUNT, MAX_OFFLINE_VALIDITY_MS, MAX_SEAT_COUNT, MAX_SIGNER_COUNT, MAX_VALIDITY_MS, MIN_BLOCK_LIMIT,
-    TransactionId,
+    Address, Amount, AssetId, ElectionLimits, KeyId, Lane, MAX_BLOCK_LIMIT, MAX_COMPOUND_SIZE,
+    MAX_ENDPOINT_ADDRESS_LENGTH, MAX_LANE_COUNT, MAX_LEG_COUNT, MAX_OFFLINE_VALIDITY_MS, MAX_PARTY_COUNT,
+    MAX_SEAT_COUNT, MAX_SIGNER_COUNT, MAX_VALIDITY_MS, MIN_BLOCK_LIMIT, TransactionId,
 };
 
 /// A transaction is invalid.
@@ -144,4 +144,50 @@ pub enum SkipReason {
         /// The fee in the compared state.
         fee: Amount,
     },
+}
+
+/// A [`crate::Compound`] is invalid in every state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CompoundError {
+    /// There are no legs or too many.
+    #[error("transaction has {0} legs, expected 1 to {MAX_LEG_COUNT}")]
+    LegCount(usize),
+    /// The legs weigh too much.
+    #[error("the legs have a weight of {0}, above the limit of {MAX_LEG_COUNT}")]
+    LegWeight(usize),
+    /// An instruction is empty.
+    #[error("an instruction has no legs")]
+    EmptyInstruction,
+    /// There are too many owners.
+    #[error("the sender and the owners are more than {MAX_PARTY_COUNT} accounts")]
+    TooManyParties,
+    /// The encoding is too large.
+    #[error("instructions have {0} bytes, above the limit of {MAX_COMPOUND_SIZE}")]
+    TooLarge(usize),
+    /// A leg for which [`crate::Leg::is_combinable`] is false is not alone.
+    #[error(
+        "a staking or governance action other than a mint, burn, freeze or unfreeze must be its transaction's only leg"
+    )]
+    UncombinableLeg,
+    /// A [`crate::Leg::Cancel`] is misplaced.
+    #[error("a cancellation must be the only leg of an instruction with an idempotency key")]
+    InvalidCancellation,
+    /// `max_fees` is unordered or repeats an asset.
+    #[error("max_fees must be in strictly ascending order of asset")]
+    UnorderedMaxFees,
+    /// `max_fees` is longer than the legs need. Otherwise a transaction's size would not be bounded by its weight.
+    #[error("max_fees has {0} items, which is more than the transaction has legs")]
+    TooManyMaxFees(usize),
+    /// An offline transaction does not limit one of its fees.
+    #[error("max_fees of an offline transaction lacks asset {0}")]
+    MissingMaxFee(AssetId),
+    /// `previous` is set without `is_offline`.
+    #[error("previous is set, but is_offline is false")]
+    PreviousWithoutOffline,
+    /// `unless_key` is set without `is_offline`.
+    #[error("unless_key is set, but is_offline is false")]
+    UnlessKeyWithoutOffline,
+    /// The body has the field of the older offline encoding.
+    #[error("offline_max_fee is set, but a compound transaction uses is_offline and max_fees")]
+    OfflineMaxFee,
 }
