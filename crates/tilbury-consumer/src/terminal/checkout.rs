@@ -147,6 +147,7 @@ impl Checkout {
 
     /// Returns whether the caller may hand over the goods of the paid sale `reference`: this value has opened it, or the terminal
     /// that has released it is still running. No backup gives that permission. Call it once for each sale.
+    /// Without the permission, a paid sale becomes [recorded](InvoiceStatus::Recorded), and can be settled.
     ///
     /// # Errors
     /// Returns [`StorageError`] if the invoice does not exist.
@@ -156,7 +157,11 @@ impl Checkout {
         let is_opener = stored.opener_id == Some(self.opener_id) || !Guard::Opener.is_enabled();
         match (stored.phase, stored.settlement) {
             (Phase::Paid(_), None) => {
-                Ok(is_opener || can_release(stored.nonce, &stored.to_named_sale(is_terminal_running)))
+                let is_permitted = is_opener || can_release(stored.nonce, &stored.to_named_sale(is_terminal_running));
+                if !is_permitted {
+                    self.mark_recorded(reference)?;
+                }
+                Ok(is_permitted)
             }
             // The terminal has restarted since the sale was opened, and this process has not.
             (Phase::Paid(sequence), Some(Settlement::Pending)) if is_opener => self.commit_write(|transaction| {
@@ -170,6 +175,22 @@ impl Checkout {
                 Ok(true)
             }),
             _ => Ok(false),
+        }
+    }
+
+    /// Lists a released sale for settlement. A caller that still awaits it shows that the release may have reached nobody.
+    fn mark_recorded(&self, reference: &ShortBytes) -> Result<(), StorageError> {
+        let result = self.commit_write(|transaction| {
+            let stored = find_invoice(transaction, reference)?;
+            if matches!((stored.phase, stored.settlement), (Phase::Paid(_), None)) {
+                set_settlement(transaction, &stored.invoice.reference, Some(Settlement::Pending))?;
+            }
+            Ok(())
+        });
+        match result {
+            // The database of an earlier release has no settlements, and can only be read.
+            Err(StorageError::NeedsUpgrade) => Ok(()),
+            result => result,
         }
     }
 

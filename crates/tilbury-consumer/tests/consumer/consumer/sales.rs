@@ -145,6 +145,24 @@ async fn checkout_that_has_opened_a_sale_releases_it_after_a_restart_of_the_term
 }
 
 #[tokio::test]
+async fn sale_whose_release_has_reached_nobody_can_be_settled() {
+    let shop = Shop::create();
+    let mut terminal = shop.start_terminal(&shop.path);
+    let request = shop.open_sale("A");
+    shop.pay_request(&request, 5);
+    assert_eq!(receive_outcomes(&mut terminal, 1).await, ["fulfilled"]);
+    drop(terminal);
+
+    let checkout = shop.open_checkout();
+    assert_eq!(checkout.list_unsettled_payments().unwrap(), []);
+    assert!(!checkout.confirm_release(&request.reference).unwrap());
+    assert_eq!(checkout.list_unsettled_payments().unwrap().len(), 1);
+    checkout.mark_delivered(1).unwrap();
+    assert!(!checkout.confirm_release(&request.reference).unwrap());
+    assert_eq!(checkout.list_unsettled_payments().unwrap(), []);
+}
+
+#[tokio::test]
 async fn payment_of_an_earlier_sale_with_the_same_name_is_parked_and_cannot_be_accepted() {
     let shop = Shop::create();
     drop(shop.start_terminal(&shop.path));
