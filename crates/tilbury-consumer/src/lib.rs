@@ -37,7 +37,9 @@ pub use database::listing::{
 };
 pub use database::{ConsumerDatabase, ConsumerSetup};
 pub use error::{ConsumerError, InvoiceError, PositionError, StorageError};
-pub use migrations::{UpgradeResult, has_earlier_consumer, replace_earlier_bridges, upgrade_database, upgrade_sink};
+pub use migrations::{
+    UpgradeResult, may_have_earlier_consumer, replace_earlier_bridges, upgrade_database, upgrade_sink,
+};
 pub use payment::{Completeness, Demand, LaneId, Outcome, Payment, PaymentHandler, PaymentRecord, Refund};
 pub use rusqlite;
 #[cfg(feature = "postgres")]

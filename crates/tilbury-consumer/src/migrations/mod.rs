@@ -17,7 +17,7 @@ mod tables;
 mod upgrade;
 mod webhook_files;
 
-pub use claims::{has_earlier_consumer, replace_earlier_bridges};
+pub use claims::{may_have_earlier_consumer, replace_earlier_bridges};
 #[cfg(test)]
 pub(crate) use format::MIGRATIONS;
 pub(crate) use format::convert_in_memory;

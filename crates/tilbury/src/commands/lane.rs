@@ -1,7 +1,7 @@
 //! `tilbury lane`
 
 use anyhow::ensure;
-use tilbury_consumer::{LaneId, has_earlier_consumer, is_valid_store_id, replace_earlier_bridges};
+use tilbury_consumer::{LaneId, is_valid_store_id, may_have_earlier_consumer, replace_earlier_bridges};
 use tilbury_types::{Amount, Genesis, Lane, Leg, StoreId, Transfer};
 
 use super::assets::AssetList;
@@ -36,7 +36,7 @@ The assignment is a payment of one base unit from the account to that lane, so i
         #[arg(long, value_name = "CODE")]
         asset: Option<String>,
         /// State that no bridge of release 0.5.0 or earlier can still follow the lane. A chain of such a release needs it, and so
-        /// does a lane for which a gateway knows such a consumer.
+        /// does a lane for which a gateway knows such a consumer, or does not answer.
         #[arg(long)]
         confirm_upgraded: bool,
     },
@@ -67,9 +67,9 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         let pool = sender.payer.chain.gateways.create_pool()?;
         let runtime = create_runtime()?;
         ensure!(
-            confirm_upgraded || !(genesis.has_earlier_orders() || runtime.block_on(has_earlier_consumer(&pool, lane_id))),
-            "a bridge of release 0.5.0 or earlier can have followed lane {lane}. It ignores assignments, and would pay beside this \
-             store. Run `tilbury upgrade` on each one, or stop it and delete its store, and then pass --confirm-upgraded"
+            confirm_upgraded || !(genesis.has_earlier_orders() || runtime.block_on(may_have_earlier_consumer(&pool, lane_id))),
+            "a bridge of release 0.5.0 or earlier can have followed lane {lane}, or a gateway has not said whether one has. It ignores \
+             assignments, and would pay beside this store. Run `tilbury upgrade` on each one, or stop it and delete its store, and then pass --confirm-upgraded"
         );
         // The claim precedes the assignment, so that no bridge that obeys it starts between them.
         runtime.block_on(replace_earlier_bridges(&pool, lane_id));

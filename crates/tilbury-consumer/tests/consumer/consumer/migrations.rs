@@ -5,12 +5,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use tilbury_client::GatewayPool;
 use tilbury_consumer::rusqlite::Connection;
 use tilbury_consumer::{
-    Checkout, ConsumerDatabase, ConsumerSetup, InvoiceStatus, Terminal, Webhook, WebhookError, read_light_client,
-    read_payment_records, upgrade_database,
+    Checkout, ConsumerDatabase, ConsumerSetup, InvoiceStatus, LaneId, Terminal, Webhook, WebhookError,
+    may_have_earlier_consumer, read_light_client, read_payment_records, upgrade_database,
 };
-use tilbury_types::{Amount, Lane};
+use tilbury_types::{Address, Amount, ChainId, Lane};
 
 use super::webhook::IdReceiver;
 use super::{build_invoice, copy_fixture, list_outcomes};
@@ -184,4 +185,11 @@ async fn known_issue_payment_of_format_3_keeps_a_numeric_webhook_id() {
     let (path, setup) = copy_till("terminal-v3", directory.path());
     write_id_offset(directory.path(), &setup, "0");
     assert_ne!(receiver.deliver_payments(&path).await, ["3"], "known issue: another lane has the same webhook-id");
+}
+
+#[tokio::test]
+async fn gateway_that_does_not_answer_may_know_an_earlier_consumer() {
+    let pool = GatewayPool::new(["http://127.0.0.1:0"]).unwrap();
+    let lane_id = LaneId { chain_id: ChainId::ZERO, address: Address([1; 32]), lane: Lane(0) };
+    assert!(may_have_earlier_consumer(&pool, lane_id).await);
 }
