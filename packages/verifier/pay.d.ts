@@ -39,6 +39,8 @@ export interface SignedPayment {
   validUntilMs: number;
   /** The lowest outgoing sequence number that its receipt can have. */
   fromSequence: number;
+  /** The order's ID, if it has one. */
+  idempotencyKey?: string;
   /** What the receipt must say, if the payment has an idempotency key. */
   keyedTransfer?: PaymentContent;
   /** Whether the ledger refuses every repetition of its ID. That is false before the account's changeover. */
@@ -56,7 +58,7 @@ export interface SignedPayment {
  * `held` means that the hold is open, and `ended` that it was placed, and has since been captured, released or has expired.
  * `unknown` means that no gateway proved a result in time: call `settlePayment` again.
  * `conflict` means that the idempotency key has executed with other content, or in a run of the command line that can be retried.
- * A payment with a key is never `expired`, because an earlier attempt can have executed: after `unknown`, sign it anew with the same key.
+ * A payment with a key is `expired` only once its UUIDv7 has, because another attempt can execute: after `unknown`, sign it anew with the same key.
  */
 export type PaymentResult = { status: "paid" | "held" | "ended" | "failed" | "conflict"; receipt: Receipt } | { status: "expired" | "unknown" };
 

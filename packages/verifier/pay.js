@@ -153,7 +153,7 @@ async function signOrders(client, gatewayUrls, signer, orders, hold) {
   const signDraft = async ({ fields, message, key }) => {
     const signature = encodeHex(await signer.sign(new Uint8Array(message)));
     const { id, transaction, transfer, holdId, witness } = client.buildPayment({ ...fields, signature });
-    const keyFields = key && { keyedTransfer: transfer, isIdEnforced: key.isEnforced };
+    const keyFields = key && { idempotencyKey: fields.key.name, keyedTransfer: transfer, isIdEnforced: key.isEnforced };
     const optionalFields = { ...keyFields, ...(holdId && { holdId }), ...(witness && { witness }) };
     return { id, transaction, sender, validUntilMs: fields.validUntilMs, fromSequence, ...optionalFields };
   };
@@ -214,5 +214,5 @@ export async function signQuote(client, gatewayUrls, signer, quote, { idempotenc
   const signature = encodeHex(await signer.sign(new Uint8Array(client.buildExchange(fields).message)));
   const { id, transaction, transfer, witness } = client.buildExchange({ ...fields, signature });
   const fromSequence = account.outgoing_sequence + 1;
-  return { id, transaction, sender: account.address, validUntilMs, fromSequence, keyedTransfer: transfer, isIdEnforced: isEnforced, witness };
+  return { id, transaction, sender: account.address, validUntilMs, fromSequence, idempotencyKey, keyedTransfer: transfer, isIdEnforced: isEnforced, witness };
 }

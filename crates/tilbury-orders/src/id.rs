@@ -16,6 +16,8 @@ pub const MAX_TIME_LEAD_MS: u64 = 5 * 60 * 1000;
 pub struct OrderId {
     text: String,
     kind: IdKind,
+    /// The key of part 0, if `text` is not the name from which that is derived.
+    first_key_id: Option<KeyId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,7 +57,7 @@ impl OrderId {
     /// Returns a timed ID if `text` is a UUIDv7, and otherwise a permanent name.
     pub fn parse(text: &str) -> Self {
         let kind = parse_time_ms(text).map_or(IdKind::Permanent, |time_ms| IdKind::Timed { time_ms });
-        Self { text: text.into(), kind }
+        Self { text: text.into(), kind, first_key_id: None }
     }
 
     /// Returns the timed ID with the Unix time `time_ms` and `random_bytes`.
@@ -66,7 +68,13 @@ impl OrderId {
 
     /// Returns the ID of an order that no payer can execute after `deadline_s`, whatever its options.
     pub fn with_deadline(text: &str, deadline_s: u32) -> Self {
-        Self { text: text.into(), kind: IdKind::Expiring { deadline_s } }
+        Self { text: text.into(), kind: IdKind::Expiring { deadline_s }, first_key_id: None }
+    }
+
+    /// Returns this ID with the first key `key_id`, for a signed transaction that was stored without its name.
+    #[must_use]
+    pub fn with_first_key(self, key_id: KeyId) -> Self {
+        Self { first_key_id: Some(key_id), ..self }
     }
 
     /// Returns the text.
@@ -107,7 +115,7 @@ impl OrderId {
 
     /// Returns the ID of the key of part `part_index`.
     pub fn derive_key_id(&self, part_index: u32) -> KeyId {
-        KeyId::derive(self.text.as_bytes(), part_index)
+        self.first_key_id.filter(|_| part_index == 0).unwrap_or_else(|| KeyId::derive(self.text.as_bytes(), part_index))
     }
 
     /// Returns the key of part `part_index`, which starts with `leg`. Only a permanent key can record `is_failure_final`.

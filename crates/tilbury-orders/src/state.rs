@@ -7,6 +7,7 @@ use std::collections::HashMap;
 
 use tilbury_types::{Address, KeyedReceiptId, Leg, Receipt, ReceiptDetail, ResultCode, TransactionId, encode};
 
+use crate::guard::Guard;
 use crate::{OrderId, compute_checksum, has_opaque_receipt, is_refund_record};
 
 /// The latest receipt of a row.
@@ -152,7 +153,8 @@ impl<'a> OrderState<'a> {
             return;
         }
         // An earlier release can have retried any failure, in a part that is hidden.
-        let is_failure_final = !is_earlier && self.id.is_none_or(|id| id.is_failure_final(deadline_s));
+        let is_failure_final = !is_earlier
+            && self.id.is_none_or(|id| id.is_failure_final(deadline_s) && (is_own || Guard::FinalFailure.is_enabled()));
         let is_final = |receipt: &Receipt| {
             let is_record =
                 matches!(&receipt.detail, ReceiptDetail::Transfer { transfer, .. } if is_refund_record(transfer));

@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tilbury_client::{QueryConfig, SubscriptionConfig};
-use tilbury_orders::{Changeover, EarlierOrders};
+use tilbury_orders::{Changeover, EarlierOrders, Progress};
 use tilbury_types::Genesis;
 
-use crate::outcome::Progress;
 use crate::signer::Signer;
 
 /// Settings of a [`crate::Payer`].

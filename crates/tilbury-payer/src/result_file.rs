@@ -3,7 +3,7 @@
 use tilbury_api::{AmountView, ReferenceView};
 use tilbury_types::AssetRecord;
 
-use super::outcome::{RowOutcome, RowResult};
+use tilbury_orders::{RowOutcome, RowResult};
 use tilbury_payment_file::PaymentRow;
 
 const COLUMN_NAMES: [&str; 10] =

@@ -5,7 +5,7 @@ use axum::extract::State;
 use futures_util::future::OptionFuture;
 use serde::{Deserialize, Serialize};
 use tilbury_client::get_unix_time_ms;
-use tilbury_payer::{PayError, Payer, Quote, QuoteTerms, QuoteView};
+use tilbury_payer::{OrderError, PayError, Payer, Quote, QuoteTerms, QuoteView};
 use tilbury_types::{Address, ResultCode, TransactionId};
 use utoipa::ToSchema;
 
@@ -130,10 +130,10 @@ pub(crate) async fn put_exchange(
     }
     let deadline_s = parse_options(deadline.as_deref())?.deadline_s;
     let (id, code) = match client.accept_quote(&quote, deadline_s, None).await {
-        Err(PayError::Expired(_)) => {
+        Err(PayError::Order(OrderError::Expired(_))) => {
             return Ok(Json(ExchangeOutcome { status: Status::Expired, result: "expired".into(), id: None }));
         }
-        Err(PayError::Cancelled(id)) => (id, ResultCode::CANCELLED),
+        Err(PayError::Order(OrderError::Cancelled(id))) => (id, ResultCode::CANCELLED),
         Err(PayError::Failed(id, code)) => (id, code),
         result => (result?.id, ResultCode::SUCCESS),
     };

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tilbury_client::{HoldState, HoldView};
-use tilbury_payer::{HoldEnd, PayError, Payer};
+use tilbury_payer::{HoldEnd, OrderError, PayError, Payer};
 use tilbury_types::{Hash, Hold, HoldId, ShortBytes};
 use utoipa::ToSchema;
 
@@ -77,7 +77,7 @@ pub(crate) async fn put_authorization(
     };
     // A request has a fixed expiry, so another one is other content.
     if result.as_ref().and_then(|it| it.state.placement).is_some_and(|(_, terms)| terms != hold.to_terms()) {
-        return Err(PayError::OtherContent(receipt.receipt.id).into());
+        return Err(PayError::Order(OrderError::OtherContent(receipt.receipt.id)).into());
     }
     Outcome::describe_order(&client, &receipt, result.map(|it| it.state.status)).await
 }

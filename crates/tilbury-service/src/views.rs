@@ -4,7 +4,7 @@ use axum::Json;
 use serde::Serialize;
 use tilbury_api::ReceiptView;
 use tilbury_client::HoldStatus;
-use tilbury_payer::{FinalReceipt, PayError, Payer};
+use tilbury_payer::{FinalReceipt, OrderError, PayError, Payer};
 use tilbury_types::{HoldId, ResultCode};
 use utoipa::ToSchema;
 
@@ -101,14 +101,16 @@ impl Outcome {
     /// Describes an order that has ended with `error`, if that proves its result.
     pub(crate) async fn describe_error(client: &Payer, error: PayError) -> Result<Json<Self>> {
         match error {
-            PayError::Expired(height) => Ok(Json(Self {
+            PayError::Order(OrderError::Expired(height)) => Ok(Json(Self {
                 status: Status::Expired,
                 height: height.0,
                 timestamp_ms: None,
                 hold_id: None,
                 receipt: None,
             })),
-            PayError::Cancelled(id) => Self::describe_receipt(client, &client.fetch_receipt(&id).await?).await,
+            PayError::Order(OrderError::Cancelled(id)) => {
+                Self::describe_receipt(client, &client.fetch_receipt(&id).await?).await
+            }
             error => Err(error.into()),
         }
     }

@@ -13,6 +13,7 @@ mod order_keys;
 mod payment;
 mod rules;
 mod session;
+mod settlement;
 mod state;
 
 use std::cell::RefCell;

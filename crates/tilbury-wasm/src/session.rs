@@ -10,6 +10,7 @@ use crate::comparison::compare_claims;
 use crate::error::CallError;
 use crate::offers;
 use crate::payment::{build_payment, format_address};
+use crate::settlement::advance_settlement;
 use crate::state::{decode_state, encode_state};
 
 /// A client, and the assets of its genesis document, which give amounts their precision.
@@ -53,6 +54,9 @@ pub(crate) fn call_method(
     let output = match name {
         b"get_state" => return Ok(encode_state(&session.client, &session.replaced_keys)),
         b"get_conflict" => return Ok(session.client.get_conflict().map(encode).unwrap_or_default()),
+        b"advance_settlement" => {
+            return advance_settlement(chain_id, session.export_time_ms, &session.assets, input, now_ms);
+        }
         b"get_status" => session.describe_status(),
         b"restore_state" => session.restore_state(input)?,
         b"merge_state" => session.merge_state(input)?,

@@ -15,18 +15,16 @@ const ANSWERS = {
   hung: () => new Promise(() => {}),
 };
 
-for (const [gatewayUrls, isConclusion, expectedResult] of [
-  [["denying", "proving"], false, RECEIPT],
-  [["denying", "hung"], false, null],
-  [["denying", "failing"], true, undefined],
-  [["denying", "pruned"], true, null],
-  [["pruned"], true, undefined],
-  [["pruned"], false, null],
-  [["later", "failing"], false, null],
-  [["later"], true, undefined],
+for (const [gatewayUrls, expectedResult] of [
+  [["denying", "proving"], RECEIPT],
+  [["hung", "proving"], RECEIPT],
+  [["denying", "failing"], undefined],
+  [["denying", "pruned"], null],
+  [["pruned"], undefined],
+  [["later"], undefined],
 ]) {
-  test(`a ${isConclusion ? "conclusion" : "check"} at the gateways ${gatewayUrls} is ${JSON.stringify(expectedResult)}`, async () => {
-    const [settlement, scope] = [{ gatewayUrls, reportError() {} }, { firstHeight: 10, lastHeight: 20, isConclusion, ...(!isConclusion && { blockCount: 10 }) }];
-    assert.equal(await searchGateways(settlement, (url, onDenial) => ANSWERS[url](onDenial), scope), expectedResult);
+  test(`a search at the gateways ${gatewayUrls} is ${JSON.stringify(expectedResult)}`, async () => {
+    const request = (url, onDenial) => ANSWERS[url](onDenial);
+    assert.equal(await searchGateways({ gatewayUrls, reportError() {} }, request, { firstHeight: 10, lastHeight: 20 }), expectedResult);
   });
 }

@@ -139,9 +139,9 @@ test("a key pays once across concurrent attempts, changed orders and the command
   }
   assert.deepEqual(await payOrder({ deadlineMs: undefined }), results[0]);
   const hidingUrl = await startProxy(context, (path) => (path.startsWith("/v1/proofs/key") ? null : path));
-  // An attempt that was signed long after the first, so its audit does not reach that receipt.
+  // An attempt that was signed after the first has executed. The receipts of its validity still have the key.
   const laterAttempt = { ...(await signDollars({ ...order, validityMs: 1 })), fromSequence: results[0].receipt.outgoing_sequence + 1 };
-  assert.equal((await settlePayment(client, [hidingUrl], laterAttempt)).status, "unknown");
+  assert.equal((await settlePayment(client, [hidingUrl], laterAttempt)).status, "paid");
 
   const deadline = new Date(order.deadlineMs).toISOString();
   const command = `transfer --json --genesis genesis.json --gateway ${gatewayUrl} --key payer.key --to ${recipient} --asset USD --amount 1`;
@@ -175,6 +175,23 @@ test("a failed payment that release 0.5.0 has stored has the result of its retry
     const { status, receipt } = await settlePayment(client, [url], payment);
     assert.deepEqual([status, receipt.id], ["paid", id]);
   }
+});
+
+test("before the changeover, a UUIDv7 is not submitted if the account's receipts have its key", async (context) => {
+  const timeDigits = Date.now().toString(16).padStart(12, "0");
+  const name = `${timeDigits.slice(0, 8)}-${timeDigits.slice(8)}-7${crypto.randomUUID().slice(15)}`;
+  const validUntilMs = Date.now() + 30_000;
+  const sender = client.formatAddress(signer.publicKey);
+  // Release 0.5.0 gives the key its caller's deadline.
+  const keyedFields = { sender, recipient, asset: "USD", amount: "1", salt: 0, validUntilMs, key: { name, deadlineS: Math.ceil(validUntilMs / 1000) } };
+  const signature = Buffer.from(await signer.sign(new Uint8Array(client.buildPayment(keyedFields).message))).toString("hex");
+  const { id, transaction, transfer } = client.buildPayment({ ...keyedFields, signature });
+  const result = await settlePayment(client, [gatewayUrl], { id, transaction, sender, validUntilMs, fromSequence: 1, keyedTransfer: transfer, keyedFields });
+  while ((await client.fetchAccount(gatewayUrl, sender)).account.outgoing_sequence < result.receipt.outgoing_sequence);
+  const payment = { ...(await signDollars({ idempotencyKey: name })), isIdEnforced: false };
+  const hidingUrl = await startProxy(context, (path) => (path.startsWith("/v1/proofs/key") ? null : path));
+  const { mock } = context.mock.method(client, "submitTransactions");
+  assert.deepEqual([await settlePayment(client, [hidingUrl], payment), result.status, mock.callCount()], [result, "paid", 0]);
 });
 
 test("reports a failed payment with its cause", async () => {
@@ -217,8 +234,9 @@ test("a keyed payment is sent although one gateway has pruned its receipts and a
   const prunedUrl = await startProxy(context, (path) => (path.startsWith("/v1/proofs/key") ? null : path));
   const payment = await signDollars({ idempotencyKey: "order-11", acceptsKeyPrice: true });
   await settlePayment(client, [prunedUrl, "http://127.0.0.1:0"], payment, { timeoutMs: 2_000 });
-  // Without its transaction, this call can only find the receipt.
-  assert.equal((await settlePayment(client, [gatewayUrl], { ...payment, transaction: "" })).status, "paid");
+  // This call can only find the receipt.
+  context.mock.method(client, "submitTransactions", async () => [null]);
+  assert.equal((await settlePayment(client, [gatewayUrl], payment)).status, "paid");
 });
 
 test("a stored payment of another chain is not expired", async () => {

@@ -303,14 +303,25 @@ test("finds a payment that a gateway retains below its last missing range", { ti
   }
 });
 
+/** Returns an expired payment with the receipt of the file payment-proof. */
+async function buildPaidPayment() {
+  const client = await createCurrentClient();
+  const [{ id, transfer }] = client.verifyProof(readTestFile("payment-proof")).receipts;
+  const { recipient, lane, amount, reference } = transfer;
+  const fields = { recipient, lane, asset: amount.asset, amount: amount.value, reference: reference?.text };
+  const { transaction } = client.buildPayment({ ...fields, sender: payer, salt: 0, validUntilMs: 0, signature: "00".repeat(64) });
+  return { id, transaction, sender: payer, fromSequence: 1, validUntilMs: 0 };
+}
+
 test("a new client of an old chain settles a stored payment, and keeps no checkpoint that is about to expire", async (context) => {
+  const payment = await buildPaidPayment();
   const gatewayUrl = await startGateway(context, ({ pathname }) =>
     readTestFile(pathname.startsWith("/v1/checkpoints/") ? "checkpoint-file" : "payment-proof"),
   );
   const client = await LightClient.create({ genesis, operatorKey: operator });
   let nowMs = (await createCurrentClient()).getStatus().expiry_ms - 1_000;
   context.mock.method(Date, "now", () => nowMs);
-  const settle = () => settlePayment(client, [gatewayUrl], { id: "01".repeat(32), validUntilMs: 0 }, { timeoutMs: 1 });
+  const settle = () => settlePayment(client, [gatewayUrl], payment, { timeoutMs: 1 });
   assert.deepEqual([(await settle()).status, client.getStatus().finalized_height], ["unknown", 0]);
   nowMs = client.getStatus().expiry_ms + 1;
   assert.equal((await settle()).status, "paid");
@@ -380,7 +391,7 @@ function disableComparisonTimeout(context) {
 }
 
 const PAYER_FILES = { payment: "payment-proof", receipts: "receipt-page", finality: "head-proof", "catch-up": "catch-up-page" };
-const PAID_PAYMENT = { id: "01".repeat(32), sender: payer, fromSequence: 1, validUntilMs: 0 };
+const PAID_PAYMENT = await buildPaidPayment();
 
 for (const [name, forkFiles] of [
   ["the same validators", { finality: "conflicting-proof" }],

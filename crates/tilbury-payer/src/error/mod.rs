@@ -9,14 +9,14 @@ use std::sync::Arc;
 
 use tilbury_client::ClientError;
 use tilbury_offer::QuoteError;
-use tilbury_orders::IdError;
-use tilbury_types::{Address, Height, ResultCode, TransactionId};
+use tilbury_orders::{IdError, OrderError, RunError};
+use tilbury_types::{Address, ResultCode, TransactionId};
 
 pub use self::control::ControlError;
 pub use self::hold::HoldError;
 use crate::signer::SignError;
 
-/// An order has stopped. Only [`Self::Failed`], [`Self::Cancelled`] and [`Self::Expired`] prove that it is unpaid. Unless
+/// An order has stopped. Only [`Self::Failed`], [`OrderError::Cancelled`] and [`OrderError::Expired`] prove that it is unpaid. Unless
 /// the error [is unresolved](Self::is_unresolved), this call has left no transaction in flight.
 #[derive(Debug, thiserror::Error, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
@@ -24,26 +24,9 @@ pub enum PayError {
     /// The order has this receipt with this code.
     #[error("transaction {0} failed with {1}, so only its fees were paid")]
     Failed(TransactionId, ResultCode),
-    /// This receipt has used the order's next key.
-    #[error("transaction {0} has cancelled the order, so it pays no further row")]
-    Cancelled(TransactionId),
-    /// The account's receipts up to this block show that the order has not executed, and it no longer can.
-    #[error("the order has expired without executing, as the account's receipts up to height {0} prove")]
-    Expired(Height),
-    /// The ID has this receipt, whose action no row has.
-    #[error(
-        "the ID has already executed transaction {0}, whose content the input does not have, so an unpaid row can be its \
-         edit. Restore that content. Only if every row is a new payment, use a new ID"
-    )]
-    #[strum(serialize = "conflict")]
-    OtherContent(TransactionId),
-    /// The caller expects a final result, and the ID has this failure of a run that can be repeated.
-    #[error(
-        "the order has failed in transaction {0}, and `tilbury transfer` without --deadline or --no-retry would retry it. \
-         Run that again, or cancel the order"
-    )]
-    #[strum(serialize = "conflict")]
-    RetryableFailure(TransactionId),
+    /// The engine has stopped.
+    #[error(transparent)]
+    Order(#[from] OrderError),
     /// This account has used its key of a joined transaction for this receipt.
     #[error(
         "the joined transaction has not executed: account {0} has used its idempotency key for transaction {1}, so that \
@@ -62,9 +45,6 @@ pub enum PayError {
         Vec::from_iter(.0.iter().map(|(line, id)| format!("line {line} may already be paid by {id}"))).join(", ")
     )]
     PossibleRepeat(BTreeMap<u64, TransactionId>),
-    /// The ID may not be signed.
-    #[error(transparent)]
-    Id(#[from] IdError),
     /// The order needs a permanent key with this price.
     #[error(
         "an ID that is no UUIDv7 is remembered for ever, which costs {0} in addition to the fee; use a UUIDv7, or pass \
@@ -132,51 +112,9 @@ pub enum PayError {
     /// The input or the caller forbids sending, for this reason.
     #[error("{0}")]
     Refused(String),
-    /// The ledger has refused the transaction with this receipt and code.
-    #[error("the ledger has refused transaction {0} with {1}, so its rows are not paid and its key is not used")]
-    RefusedByLedger(TransactionId, ResultCode),
-    /// The caller's deadline, or the expiry of its hold, has passed. An earlier attempt can have executed.
-    #[error(
-        "the outcome is unknown: the deadline or expiry has passed, so nothing more is sent, and no gateway serves a \
-         receipt of the order. Cancel the order to get a final result"
-    )]
-    #[strum(serialize = "unknown")]
-    DeadlinePassed,
-    /// The order's signed transaction has expired, and the account's receipts up to this block show that it has not executed.
-    #[error("the signed transaction has expired without executing, as the account's receipts up to height {0} prove")]
-    TransactionExpired(Height),
-    /// The account has not changed over, and this prevents the proof that release 0.5.0 has not paid the ID.
-    #[error(
-        "cannot prove that release 0.5.0 has not paid this ID: {0}. Add a gateway that has the account's latest receipts, or \
-         run `tilbury account change-over`"
-    )]
-    #[strum(serialize = "missing_receipts")]
-    UnprovenKey(String),
-    /// The key is used, and its receipts are unavailable.
-    #[error(
-        "cannot tell what is already paid: the order's idempotency key was refused as used, but no gateway serves its \
-         receipts. They are pruned, or belong to the chain from which this one was exported"
-    )]
-    #[strum(serialize = "missing_receipts")]
-    KeyUsed,
-    /// The order cannot execute any more, and this prevents the proof that it never has.
-    #[error("this release cannot execute the order any more, and cannot prove that it is unpaid: {0}")]
-    #[strum(serialize = "missing_receipts")]
-    UnprovenExpiry(String),
     /// Receipts or journals that a check needs are missing, as this message describes.
     #[error("{0}")]
     HistoryGap(String),
-    /// The signer or the gateways did not take the transaction, for this reason.
-    #[error("the outcome is unknown: {0}")]
-    #[strum(serialize = "unknown")]
-    NotSent(String),
-    /// [`crate::PayerConfig::timeout`] has passed.
-    #[error("the order has no proven outcome, and may have executed; retry it under the same ID")]
-    #[strum(serialize = "unknown")]
-    TimedOut,
-    /// The access token does not permit the order, according to this message.
-    #[error("{0}")]
-    Forbidden(String),
     /// The signer has failed.
     #[error("cannot sign: {0}")]
     #[strum(serialize = "signer_failed")]
@@ -215,7 +153,7 @@ impl PayError {
         match self {
             Self::Unresolved(cause, _) => cause.get_code(),
             Self::Client(cause) if cause.is_forbidden() => "forbidden",
-            Self::Id(cause) => cause.into(),
+            Self::Order(cause) => cause.get_code(),
             Self::Control(cause) => cause.into(),
             Self::Hold(cause) => cause.into(),
             Self::Quote(cause) => cause.into(),
@@ -225,38 +163,34 @@ impl PayError {
 
     /// Returns whether a transaction can be in flight, or there is a sign that the order has executed.
     pub fn is_unresolved(&self) -> bool {
-        matches!(
-            self,
-            Self::Unresolved(..)
-                | Self::TimedOut
-                | Self::NotSent(_)
-                | Self::KeyUsed
-                | Self::UnprovenExpiry(_)
-                | Self::UnprovenKey(_)
-                | Self::DeadlinePassed
-        )
+        matches!(self, Self::Unresolved(..)) || self.get_order_error().is_some_and(OrderError::is_unresolved)
+    }
+}
+
+impl From<IdError> for PayError {
+    fn from(error: IdError) -> Self {
+        Self::Order(error.into())
+    }
+}
+
+impl RunError for PayError {
+    fn get_order_error(&self) -> Option<&OrderError> {
+        if let Self::Order(error) = self { Some(error) } else { None }
     }
 
-    /// Returns this error as one that leaves the result open, if the transaction with the receipt `sent_id` has none.
-    pub(crate) fn mark_unresolved(self, sent_id: Option<TransactionId>) -> Self {
+    fn mark_unresolved(self, sent_id: Option<TransactionId>) -> Self {
         match sent_id {
             Some(id) if !self.is_unresolved() => Self::Unresolved(self.into(), id),
             _ => self,
         }
     }
 
-    /// Returns whether neither a later block nor another gateway can remove the cause.
-    pub(crate) fn is_conclusive(&self) -> bool {
-        matches!(
-            self,
-            Self::Cancelled(_)
-                | Self::OtherContent(_)
-                | Self::Signer(_)
-                | Self::Client(_)
-                | Self::SmallOrderKey(..)
-                | Self::OutdatedAssets(_)
-                | Self::Quote(QuoteError::NotConfirmed)
-        )
+    fn is_conclusive(&self) -> bool {
+        match self {
+            Self::Order(error) => error.is_conclusive(),
+            Self::Signer(_) | Self::Client(_) | Self::SmallOrderKey(..) | Self::OutdatedAssets(_) => true,
+            _ => matches!(self, Self::Quote(QuoteError::NotConfirmed)),
+        }
     }
 }
 

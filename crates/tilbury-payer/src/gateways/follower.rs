@@ -7,10 +7,10 @@ use std::time::Duration;
 use tilbury_api::ReceiptStream;
 use tilbury_client::{ClientError, EventKind, QueryClient, Subscription, SubscriptionConfig};
 use tilbury_light::{LightClient, VerifiedAccount};
+use tilbury_orders::{Audit, FinalReceipt};
 use tilbury_types::ProtocolRules;
 
 use super::Payer;
-use crate::chain::{Audit, iterate_receipts};
 use crate::funds::Fees;
 
 /// Time in which a gateway that withholds a receipt is noticed.
@@ -40,7 +40,9 @@ impl Payer {
                 Err(error) => return error,
             };
             match event.kind {
-                EventKind::Receipts(verified) => self.0.tracker.record_receipts(iterate_receipts(&verified)),
+                EventKind::Receipts(verified) => {
+                    self.0.tracker.record_receipts(FinalReceipt::iterate_verified(&verified))
+                }
                 EventKind::Audited(account) | EventKind::Stalled(_, Some(account)) => {
                     self.record_audit(&account);
                     failed_indices.remove(&event.gateway_index);

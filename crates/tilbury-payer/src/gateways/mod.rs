@@ -15,16 +15,15 @@ use std::sync::Arc;
 
 use tilbury_client::{ClientError, GatewayPool, QueryClient, ReceiptsResult, get_unix_time_ms};
 use tilbury_light::LightClient;
+use tilbury_orders::{Account, AttemptResult, Audit, Chain, FinalReceipt, Part, Progress, ReceiptPage, Submission};
 use tilbury_types::{Address, Authorization, GovernanceState, KeyId, ReceiptPrefix, TransactionId};
 use tokio::sync::{Semaphore, mpsc};
 
 use self::tracker::Tracker;
-use crate::chain::{Account, AttemptResult, Audit, Chain, Part, ReceiptPage, Submission, iterate_receipts};
 use crate::config::{PayerConfig, PayerSetup, ProgressListener};
 use crate::controls::ControlCache;
 use crate::error::PayError;
 use crate::funds::Fees;
-use crate::outcome::Progress;
 use crate::signer::Signer;
 
 /// Number of proofs that a payer requests at the same time: for its orders, and again for its callers.
@@ -45,6 +44,8 @@ pub(crate) struct Shared {
     pub(crate) config: PayerConfig,
     pub(crate) controls: ControlCache,
     pub(crate) holds: crate::orders::HoldQueries,
+    /// See [`PayerSetup::refusal`].
+    refusal: Option<String>,
     signer: Signer,
     listener: Option<ProgressListener>,
     view: parking_lot::RwLock<ChainView>,
@@ -80,9 +81,7 @@ impl Payer {
             earlier_orders,
             recent_keys: Default::default(),
             export_time_ms,
-            refusal,
             validity: config.validity,
-            timeout: config.timeout,
             gateway_count: pool.get_gateways().len(),
         };
         let mut client = QueryClient::new(pool.clone(), light_client, config.query);
@@ -106,6 +105,7 @@ impl Payer {
             config,
             controls: ControlCache::new(),
             holds: Default::default(),
+            refusal,
             signer,
             listener,
             view: view.into(),
@@ -186,6 +186,8 @@ impl Payer {
 }
 
 impl Chain for Payer {
+    type Error = PayError;
+
     fn get_account_settings(&self) -> &Account {
         &self.0.account
     }
@@ -214,13 +216,15 @@ impl Chain for Payer {
         Ok(Box::pin(self.search_part(&self.0.account.address, key_id)).await?)
     }
 
-    async fn fetch_receipts(&self, first_sequence: u64, last_sequence: u64) -> Result<ReceiptPage, ClientError> {
+    async fn fetch_receipts(&self, first_sequence: u64, last_sequence: u64) -> Result<ReceiptPage, PayError> {
         let stream = tilbury_api::ReceiptStream::Outgoing { address: self.0.account.address };
         let query = |mut client: QueryClient| async move {
             (client.fetch_reachable_receipts(stream, first_sequence, Some(last_sequence)).await, client)
         };
         Ok(match self.run_order_query(query).await? {
-            ReceiptsResult::Page(blocks) => ReceiptPage::Receipts(blocks.iter().flat_map(iterate_receipts).collect()),
+            ReceiptsResult::Page(blocks) => {
+                ReceiptPage::Receipts(blocks.iter().flat_map(FinalReceipt::iterate_verified).collect())
+            }
             ReceiptsResult::Pruned { first_retained_sequence } => ReceiptPage::Pruned { first_retained_sequence },
         })
     }
@@ -230,6 +234,17 @@ impl Chain for Payer {
         let prefix = tilbury_types::KeyedReceiptId::from_id(&first_id).prefix;
         let start_attempt = || drop(self.0.submissions.send(packer::Entry { submission, prefix, gateway_index }));
         self.0.tracker.await_result(prefix, start_attempt).await
+    }
+
+    fn check_sending(&self) -> Result<(), PayError> {
+        self.0.refusal.clone().map_or(Ok(()), |reason| Err(PayError::Refused(reason)))
+    }
+
+    async fn limit_step<T>(&self, step: impl Future<Output = T> + Send) -> Option<T> {
+        match self.0.config.timeout {
+            Some(timeout) => tokio::time::timeout(timeout, Box::pin(step)).await.ok(),
+            None => Some(step.await),
+        }
     }
 
     fn report_progress(&self, build_progress: impl FnOnce() -> Progress) {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use tilbury_orders::{AttemptResult, Submission};
 use tilbury_types::{Compound, Instruction, KeyId, ReceiptPrefix, Transaction, TransactionBody};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -11,7 +12,6 @@ use tokio::time::sleep;
 
 use super::Payer;
 use super::submission::{SentTransaction, SharedSubmitter};
-use crate::chain::{AttemptResult, Submission};
 use crate::orders::generate_salt;
 
 /// Minimum time between two partly filled transactions. A part after a longer gap is sent at once.
@@ -89,7 +89,7 @@ impl Payer {
         gateway_index: usize,
         submitter: SharedSubmitter,
     ) {
-        let crate::chain::Account { chain_id, address, .. } = &self.0.account;
+        let tilbury_orders::Account { chain_id, address, .. } = &self.0.account;
         // The other parts are sent again if the transaction expires with its earliest one.
         let valid_until_ms = parts.iter().map(|part| part.valid_until_ms).min().expect("a transaction has a part");
         let (prefixes, instructions): (Vec<_>, _) = parts.into_iter().map(|it| (it.prefix, it.instruction)).unzip();

@@ -1,12 +1,16 @@
 //! Requests for single proofs. Each uses a copy of the trusted state, so that they can run at the same time.
 
 use tilbury_client::{ClientError, GatewayError, QueryClient, Search, SearchScope};
+use tilbury_orders::{Chain, FinalReceipt, OrderError, Part};
 use tilbury_types::{Address, Height, KeyId, TransactionBody, TransactionId};
 use tokio::sync::Semaphore;
 
 use super::Payer;
-use crate::chain::{Chain, FinalReceipt, Part, get_first_receipt, iterate_receipts};
 use crate::error::PayError;
+
+fn get_first_receipt(verified: &tilbury_light::VerifiedReceipts) -> FinalReceipt {
+    FinalReceipt::iterate_verified(verified).next().expect("a payment proof has a receipt")
+}
 
 /// Returns the scope of a search that asks every gateway about all of its blocks.
 fn choose_scope(client: &QueryClient) -> SearchScope {
@@ -67,7 +71,7 @@ impl Payer {
             (client.fetch_key_receipts(owner, key_id, choose_scope(&client)).await, client)
         };
         let receipts = self.accept_denial(self.run_order_query(query).await?)?;
-        Ok(receipts.map(|receipts| receipts.get_pages().iter().flat_map(iterate_receipts).collect()))
+        Ok(receipts.map(|receipts| receipts.get_pages().iter().flat_map(FinalReceipt::iterate_verified).collect()))
     }
 
     /// Returns the receipt `id` of any sender, if a gateway has it in the blocks that the payer has verified.
@@ -89,8 +93,8 @@ impl Payer {
         while receipts.len() < leg_count {
             let last_sequence = first_sequence + leg_count as u64 - 1;
             match self.fetch_receipts(first_sequence + receipts.len() as u64, last_sequence).await? {
-                crate::chain::ReceiptPage::Receipts(page) if !page.is_empty() => receipts.extend(page),
-                _ => return Err(PayError::KeyUsed),
+                tilbury_orders::ReceiptPage::Receipts(page) if !page.is_empty() => receipts.extend(page),
+                _ => return Err(PayError::Order(OrderError::KeyUsed)),
             }
         }
         Ok(Some(receipts.into()))

@@ -6,10 +6,10 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, WeakShared};
 use tilbury_client::{ClientError, QueryClient};
+use tilbury_orders::Audit;
 use tokio::time::{Instant, sleep_until};
 
 use super::Payer;
-use crate::chain::Audit;
 
 /// Time for which a poll collects calls before it starts.
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(100);

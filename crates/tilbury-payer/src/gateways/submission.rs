@@ -7,12 +7,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tilbury_api::ErrorCode;
 use tilbury_client::{Refusal, RefusalReason, Submitter, SubmitterConfig, get_unix_time_ms};
+use tilbury_orders::{AttemptResult, Chain};
 use tilbury_types::{Action, ProtocolRules, Transaction, TransactionId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::Payer;
-use crate::chain::{AttemptResult, Chain};
 use crate::controls::Requirements;
 
 /// Time after which a transaction goes to the next gateway, because one can accept and discard it. It doubles each time.

@@ -4,10 +4,9 @@ use std::collections::HashMap;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
+use tilbury_orders::{AttemptResult, FinalReceipt, Part};
 use tilbury_types::{ReceiptPrefix, TransactionId};
 use tokio::sync::oneshot;
-
-use crate::chain::{AttemptResult, FinalReceipt, Part};
 
 /// Number of parts with which a retry is answered without a request. They take about 40 MB.
 const CACHED_PART_COUNT: usize = 131_072;

@@ -2,14 +2,13 @@
 
 use std::collections::HashSet;
 
-use tilbury_orders::{Changeover, KeyDigest};
+use tilbury_orders::{Audit, Chain, Changeover, FinalReceipt, KeyDigest, OrderError, ReceiptPage};
 use tilbury_types::{
     Address, AssetId, CHANGEOVER_NAME, ChainId, Height, KeyId, KeyedReceiptId, Leg, MAX_KEY_LIFETIME_S,
     MAX_VALIDITY_MS, ProtocolRules, ReceiptDetail, Reference, ResultCode, TransactionId,
 };
 
 use super::journal::EarlierJournal;
-use crate::chain::{Audit, Chain, FinalReceipt, ReceiptPage};
 use crate::error::PayError;
 use crate::gateways::Payer;
 use crate::row::{BatchName, Row, format_refund_name};
@@ -127,7 +126,7 @@ fn check_version(audit: &Audit) -> Result<(), PayError> {
 /// Returns the changeover of the account of `chain`, with its receipts up to the block at `revocation_height`. That block
 /// has revoked the signed files of earlier releases, and the operator has stated that their payers have stopped.
 pub(crate) async fn collect_keys(
-    chain: &impl Chain,
+    chain: &impl Chain<Error = PayError>,
     sources: ChangeoverSources,
     revocation_height: Height,
 ) -> Result<Changeover, PayError> {
@@ -238,10 +237,10 @@ pub async fn read_earlier_orders(
 ) -> Result<Changeover, PayError> {
     build_changeover_order(payer, fee_asset).await?;
     let revocation_height = match payer.cancel_batch(CHANGEOVER_NAME, fee_asset).await {
-        Ok(cancellation) => cancellation.result.outcome.ok_or(PayError::TimedOut)?.get_height(),
+        Ok(cancellation) => cancellation.result.outcome.ok_or(PayError::Order(OrderError::TimedOut))?.get_height(),
         // An earlier changeover has used the key, and its receipt is among those that the operator accepts as missing.
-        Err(PayError::KeyUsed) if sources.accepts_history_gap || sources.skips_receipts => Height(0),
-        Err(PayError::KeyUsed) => {
+        Err(PayError::Order(OrderError::KeyUsed)) if sources.accepts_history_gap || sources.skips_receipts => Height(0),
+        Err(PayError::Order(OrderError::KeyUsed)) => {
             return Err(describe_gap("no gateway has the receipt of the account's first changeover"));
         }
         Err(error) => return Err(error),

@@ -4,13 +4,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tilbury_ledger::fixture::PAYMENT_ASSET;
-use tilbury_orders::{EarlierOrders, OrderId};
+use tilbury_orders::{EarlierOrders, Order, OrderId, TimeRange};
 use tilbury_types::{Compound, Height, IdempotencyKey, Leg, Transaction};
 
 use super::machine::{Machine, complete_future};
 use super::network::{DAY_MS, INITIAL_BALANCE, Network, build_transfer, get_payer_key};
-use crate::engine::Order;
-use crate::expiry::TimeRange;
 use crate::migrations::{ChangeoverSources, collect_keys};
 
 /// An amount that the account can pay only after [`Network::fund_payer`].
@@ -143,7 +141,7 @@ fn request_is_proven_to_have_expired_within_the_last_second_of_its_id() {
     let id = OrderId::with_deadline("request", (time_ms / 1000) as u32);
     let legs = [Leg::Transfer(build_transfer(5, "row"))];
     let order = Order { limit_ms: Some(time_ms), ..Order::from_legs(Some(&id), &legs) };
-    let run = crate::engine::Run::new(&machine, order);
+    let run = tilbury_orders::Run::new(&machine, order);
     assert!(!run.can_send());
     let (results, error) = complete_future(&case.network, machine.execute_order(order));
     assert!(error.is_none(), "{error:?}");

@@ -6,15 +6,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::RngExt;
-use tilbury_client::ClientError;
-use tilbury_orders::EarlierOrders;
-use tilbury_types::{Compound, KeyId, KeyedReceiptId, Leg, Transaction};
+use tilbury_orders::{
+    Account, AttemptResult, Audit, Chain, EarlierOrders, Order, Part, PartBuilder, PartPlan, Progress, ReceiptPage,
+    RowResult, Run, Submission,
+};
+use tilbury_types::{Action, Compound, Instruction, KeyId, KeyedReceiptId, Leg, Transaction};
 
 use super::network::{Network, get_payer_key};
-use crate::chain::{Account, AttemptResult, Audit, Chain, Part, ReceiptPage, Submission};
-use crate::engine::{Order, PartBuilder, PartPlan, Run};
 use crate::error::PayError;
-use crate::outcome::{Progress, RowResult};
 
 /// Number of rows in a part, so that small orders have several.
 const MAX_PART_LENGTH: usize = 2;
@@ -32,6 +31,10 @@ pub(super) struct Machine {
     /// The time by which its clock is ahead.
     clock_offset_ms: i64,
     audit: Mutex<Arc<Audit>>,
+    /// Whether its attempts of one part can have different numbers of rows.
+    pub(super) varies_parts: bool,
+    /// The transactions that it has passed on to the network.
+    submitted: Mutex<Vec<Transaction>>,
 }
 
 /// Returns a recent audit, or with a fault any earlier one.
@@ -54,12 +57,31 @@ impl Machine {
             earlier_orders,
             recent_keys: Default::default(),
             export_time_ms: network.export_time_ms,
-            refusal: None,
             validity: Duration::from_secs(60),
-            timeout: None,
             gateway_count: 1,
         };
-        Self { network: shared_network.clone(), account, clock_offset_ms, audit: draw_audit(&mut network).into() }
+        Self {
+            network: shared_network.clone(),
+            account,
+            clock_offset_ms,
+            audit: draw_audit(&mut network).into(),
+            varies_parts: false,
+            submitted: Mutex::default(),
+        }
+    }
+
+    /// Returns the legs of its transactions that are in flight and valid, and whose keys have no receipt.
+    pub(super) fn list_submitted_legs(&self) -> Vec<Leg> {
+        let network = self.network.lock();
+        let list_legs = |transaction: &Transaction| {
+            let Action::Compound(compound) = &transaction.body.action else { return None };
+            let Instruction { key, legs, .. } = &compound.instructions[0];
+            let prefix = key.map(|key| key.id.compute_receipt_prefix(&self.account.chain_id, &self.account.address));
+            let is_used = network.receipts.iter().any(|it| Some(it.parse_id().prefix) == prefix);
+            let is_open = network.in_flight.contains(transaction) && transaction.body.valid_until_ms > network.time_ms;
+            (is_open && !is_used).then(|| legs.clone())
+        };
+        self.submitted.lock().iter().filter_map(list_legs).flatten().collect()
     }
 
     /// Runs the engine, and returns the result of each row and the run's error.
@@ -72,11 +94,13 @@ impl Machine {
 
 struct Builder<'a>(&'a Machine);
 
-impl PartBuilder for Builder<'_> {
+impl PartBuilder<PayError> for Builder<'_> {
     async fn build_part(&mut self, plan: &PartPlan<'_>) -> Result<Option<(Submission, Vec<usize>)>, PayError> {
         // A process can be paused between its decision and its signature.
         yield_step().await;
-        let indices = Vec::from_iter(plan.state.iterate_due_rows().take(MAX_PART_LENGTH));
+        // An attempt can be smaller than the previous one, as after a timeout or with a lower balance.
+        let is_smaller = self.0.varies_parts && self.0.network.lock().draw_fault();
+        let indices = Vec::from_iter(plan.state.iterate_due_rows().take(if is_smaller { 1 } else { MAX_PART_LENGTH }));
         let legs: Vec<Leg> = indices.iter().map(|index| plan.legs[*index].clone()).collect();
         let salt = self.0.network.lock().random.random();
         let action = Compound::new(plan.key, legs).into();
@@ -93,6 +117,8 @@ impl PartBuilder for Builder<'_> {
 }
 
 impl Chain for Machine {
+    type Error = PayError;
+
     fn get_account_settings(&self) -> &Account {
         &self.account
     }
@@ -125,7 +151,7 @@ impl Chain for Machine {
         Ok(part.filter(|_| !network.hides_keys && !network.draw_fault()))
     }
 
-    async fn fetch_receipts(&self, first_sequence: u64, last_sequence: u64) -> Result<ReceiptPage, ClientError> {
+    async fn fetch_receipts(&self, first_sequence: u64, last_sequence: u64) -> Result<ReceiptPage, PayError> {
         yield_step().await;
         let mut network = self.network.lock();
         let is_false = network.draw_fault() && network.draw_fault();
@@ -151,6 +177,7 @@ impl Chain for Machine {
         let first_index = {
             let mut network = self.network.lock();
             if !network.draw_fault() {
+                self.submitted.lock().push((*transaction).clone());
                 network.in_flight.push(*transaction);
             }
             // Whatever a gateway answers, it can have passed the transaction on.

@@ -13,6 +13,10 @@ mod scenario;
 
 use std::collections::BTreeSet;
 
+use strum::VariantArray;
+use tilbury_orders::Guard;
+use tilbury_test_support::guard::assert_guards_are_needed;
+
 use self::scenario::{Scenario, Violation};
 
 /// Returns the seeds of `PAYER_MODEL_SEEDS=FIRST..END`, or else `default_seeds`.
@@ -58,4 +62,11 @@ fn model_finds_both_faults_of_a_payer_that_skips_the_changeover() {
     });
     assert!(violations.clone().any(|violation| matches!(violation, Violation::PaidTwice(_))));
     assert!(violations.any(|violation| matches!(violation, Violation::PaidAfterFinalReport(_))));
+}
+
+#[test]
+fn disabling_any_guard_causes_a_violation() {
+    let find_violation =
+        |seed| Scenario::new(seed).run_steps().err().map(|violation| format!("seed {seed}: {violation:?}"));
+    assert_guards_are_needed(Guard::VARIANTS, 600, find_violation);
 }

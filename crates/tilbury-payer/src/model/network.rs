@@ -6,13 +6,12 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key};
 use tilbury_ledger::{InitialState, Ledger};
+use tilbury_orders::{Audit, FinalReceipt, Part};
 use tilbury_types::{
     Action, Address, Amount, Attestation, Batch, BatchEntry, BlockTemplate, BlsSignature, ChainId, Ed25519SecretKey,
     Genesis, Lane, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, QuorumSignature, ReceiptPrefix, Reference, SeatIndex,
     ShortBytes, SignerBitmap, Term, Transaction, Transfer, Vote, convert_allocations_hash,
 };
-
-use crate::chain::{Audit, FinalReceipt, Part};
 
 pub(super) const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 /// The balance of each account at genesis.

@@ -10,19 +10,18 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use tilbury_ledger::fixture::PAYMENT_ASSET;
-use tilbury_orders::{Changeover, EarlierOrders, OrderId};
+use tilbury_orders::{Changeover, EarlierOrders, Order, OrderError, OrderId, RowOutcome, RowResult};
 use tilbury_types::{Compound, Height, IdempotencyKey, Leg, Reference, ResultCode, Transfer};
 
 use super::machine::{Machine, complete_future};
 use super::network::{DAY_MS, INITIAL_BALANCE, Network, build_transfer, get_payer_key};
-use crate::engine::Order;
 use crate::error::PayError;
 use crate::migrations::{ChangeoverSources, collect_keys};
-use crate::outcome::{RowOutcome, RowResult};
 
 const STEP_COUNT: usize = 400;
 const MAX_RUNNING_COUNT: usize = 4;
-/// From this seed on, release 0.5.0 passes short deadlines, and half of its chains never get protocol version 6.
+/// From this seed on, attempts vary in size, release 0.5.0 passes short deadlines, and half of its chains never get protocol
+/// version 6.
 const FIRST_SHORT_DEADLINE_SEED: u64 = 300;
 
 /// A broken promise, with the reference of its row.
@@ -33,6 +32,8 @@ pub(super) enum Violation {
     PaidAfterFinalReport(String),
     /// A run has reported a receipt that the row does not have.
     FalseReceipt(String),
+    /// A run has reported the row as not sent, and a transaction of that run with it can execute.
+    SentAlthoughNotSent(String),
     /// A new order has not been paid although the faults have ended.
     NoProgress,
 }
@@ -53,6 +54,8 @@ struct Report {
     legs: Vec<Leg>,
     results: Vec<RowResult>,
     error: Option<PayError>,
+    /// The rows of its transactions that can still execute.
+    submitted_legs: Vec<Leg>,
 }
 
 pub(super) struct Scenario {
@@ -150,7 +153,9 @@ impl Scenario {
             earlier_orders => earlier_orders.clone(),
         };
         let offsets_ms = [0, 0, 0, 20_000, -20_000, 700_000, -700_000, -(DAY_MS as i64)];
-        Machine::new(&self.network, earlier_orders, *offsets_ms.choose(&mut self.random).unwrap())
+        let mut machine = Machine::new(&self.network, earlier_orders, *offsets_ms.choose(&mut self.random).unwrap());
+        machine.varies_parts = self.uses_short_deadlines;
+        machine
     }
 
     fn start_run(&mut self) {
@@ -176,7 +181,7 @@ impl Scenario {
             let order =
                 Order { is_indivisible: false, is_failure_final, limit_ms, ..Order::from_legs(Some(&id), &legs) };
             let (results, error) = machine.execute_order(order).await;
-            Report { intent_index, legs, results, error }
+            Report { intent_index, legs, results, error, submitted_legs: machine.list_submitted_legs() }
         }));
     }
 
@@ -258,10 +263,13 @@ impl Scenario {
         self.payment_limits.entry(reference).and_modify(|it| *it = limit.min(*it)).or_insert(limit);
     }
 
-    fn check_report(&mut self, Report { intent_index, legs, results, error }: Report) -> Result<(), Violation> {
+    fn check_report(
+        &mut self,
+        Report { intent_index, legs, results, error, submitted_legs }: Report,
+    ) -> Result<(), Violation> {
         self.write_log(format!("report of {}: {results:?}, {error:?}", self.intents[intent_index].id.as_str()));
         self.events.extend(results.iter().map(RowResult::get_status).chain(error.as_ref().map(PayError::get_code)));
-        let is_ended = matches!(error, Some(PayError::Cancelled(_)))
+        let is_ended = matches!(error, Some(PayError::Order(OrderError::Cancelled(_))))
             || matches!(legs[..], [Leg::Cancel { .. }]) && results[0].outcome.is_some();
         for reference in Vec::from_iter(self.intents[intent_index].rows.iter().map(get_reference)) {
             let rows = legs
@@ -273,6 +281,12 @@ impl Scenario {
                 rows.clone().filter(|(_, it)| it.outcome.is_some_and(RowOutcome::is_final) && !it.is_paid()).count();
             if unpaid_count > 0 {
                 limit = limit.min(rows.clone().count() - unpaid_count);
+            }
+            // Equal rows are interchangeable, so only their numbers can be compared.
+            let is_row = |leg: &&Leg| leg.get_transfer().is_some_and(|it| get_reference(it) == reference);
+            let reported_count = rows.clone().filter(|(_, it)| it.get_status() != "not_sent").count();
+            if reported_count == 0 && submitted_legs.iter().any(|leg| is_row(&leg)) {
+                return Err(Violation::SentAlthoughNotSent(reference));
             }
             for (leg, result) in rows {
                 let Some(RowOutcome::Executed { code, height, .. }) = result.outcome else { continue };

@@ -3,20 +3,19 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use futures_util::{StreamExt, TryStreamExt};
-use tilbury_orders::{Conflict, OrderId, has_opaque_receipt};
+use tilbury_orders::{
+    Chain, Conflict, Order, OrderId, Progress, ReceiptPage, RowResult, Run, RunError, has_opaque_receipt,
+};
 use tilbury_types::{Amount, Leg, ProtocolRules, ResultCode};
 
 use super::OrderOptions;
 use super::builder::RowBuilder;
 use super::refund::Refund;
 use super::request::derive_request_id;
-use crate::chain::{Chain, ReceiptPage};
 use crate::controls::Requirements;
-use crate::engine::{Order, Run};
 use crate::error::{PayError, RefundProblem};
 use crate::funds::DueRow;
 use crate::gateways::Payer;
-use crate::outcome::{Progress, RowResult};
 use crate::row::{BatchName, Row, append_refund_records, changes_balance, check_leg, get_refunded_id};
 
 /// Number of refunds of a file that are read or sent at the same time. They fill one transaction.
@@ -175,6 +174,7 @@ impl<'a> Batch<'a> {
                 first_part_index: order.refund.map_or(0, |refund| refund.part_index),
                 is_new: self.is_new && index == 0,
                 is_presigned: self.is_presigned,
+                first_sequence: None,
                 signed_range: None,
             }
         };

@@ -1,15 +1,13 @@
 //! Turns the due rows of an order into its next transaction.
 
-use tilbury_orders::IdError;
+use tilbury_orders::{Chain, IdError, OrderError, PartBuilder, PartPlan, Submission};
 use tilbury_types::{
     Action, Compound, IdempotencyKey, KeyId, Leg, MAX_COMPOUND_SIZE, MAX_HOLD_LIFETIME_S, ProtocolRules, Transaction,
     TransactionBody, decode, encode,
 };
 
 use super::request::choose_invoice_expiry;
-use crate::chain::{Chain, Submission};
 use crate::controls::Requirements;
-use crate::engine::{PartBuilder, PartPlan};
 use crate::error::{HoldError, PayError};
 use crate::funds::DueRow;
 use crate::gateways::Payer;
@@ -50,7 +48,7 @@ impl Payer {
         salt: u64,
         valid_until_ms: u64,
     ) -> Result<TransactionBody, PayError> {
-        let crate::chain::Account { chain_id, address, .. } = &self.0.account;
+        let tilbury_orders::Account { chain_id, address, .. } = &self.0.account;
         let first_instruction = &compound.instructions[0];
         let is_plain = compound.count_legs() == 1 && first_instruction.key.is_none() && compound.unless_key.is_none();
         // A leg has the encoding of its action.
@@ -132,7 +130,7 @@ impl<'a> RowBuilder<'a> {
             match u64::from(hold.expiry_s).checked_sub(plan.time_ms / 1000) {
                 Some(lifetime_s) if lifetime_s <= MAX_HOLD_LIFETIME_S.into() => {}
                 // An earlier attempt can have placed it, and its recipient can have captured it.
-                None if plan.key.is_some() => return Err(PayError::DeadlinePassed),
+                None if plan.key.is_some() => return Err(PayError::Order(OrderError::DeadlinePassed)),
                 _ => return Err(HoldError::InvalidExpiry.into()),
             }
         }
@@ -155,7 +153,7 @@ impl<'a> RowBuilder<'a> {
     }
 }
 
-impl PartBuilder for RowBuilder<'_> {
+impl PartBuilder<PayError> for RowBuilder<'_> {
     async fn build_part(&mut self, plan: &PartPlan<'_>) -> Result<Option<(Submission, Vec<usize>)>, PayError> {
         let PartPlan { key, valid_until_ms, .. } = *plan;
         let indices = self.select_rows(plan).await?;

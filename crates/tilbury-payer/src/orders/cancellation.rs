@@ -2,16 +2,15 @@
 //!
 //! A cancellation uses the order's next key. No payer signs a part after it, so the order's result is then final.
 
-use tilbury_orders::{IdError, OrderId};
+use tilbury_orders::{
+    Chain, FinalReceipt, IdError, OrderError, OrderId, Part, PartBuilder, PartPlan, RowResult, Run, Submission,
+};
 use tilbury_types::{AssetId, Leg, MAX_OFFLINE_VALIDITY_MS, ResultCode, STAKING_ASSET};
 
 use super::OrderOptions;
 use super::builder::RowBuilder;
-use crate::chain::{Chain, FinalReceipt, Part, Submission};
-use crate::engine::{PartBuilder, PartPlan, Run};
 use crate::error::PayError;
 use crate::gateways::Payer;
-use crate::outcome::RowResult;
 use crate::row::REVOCATION_NAME_PREFIX;
 
 /// The legs of a single order: a payment, and the commission of an exchange.
@@ -38,7 +37,7 @@ fn find_final_receipt(id: &OrderId, parts: &[Part]) -> Result<Option<FinalReceip
     };
     let Some(part) = parts.iter().find(is_final) else { return Ok(None) };
     if part.len() > MAX_ORDER_LEG_COUNT || (1..part.len()).contains(&count_effects(part)) {
-        return Err(PayError::OtherContent(part[0].receipt.id));
+        return Err(PayError::Order(OrderError::OtherContent(part[0].receipt.id)));
     }
     // Of an atomic transaction, the leg that has failed says more than those that were aborted.
     Ok(Some(part.iter().find(|it| it.receipt.code != ResultCode::ABORTED).unwrap_or(&part[0]).clone()))
@@ -50,7 +49,7 @@ struct CancellationBuilder<'a> {
     id: &'a OrderId,
 }
 
-impl PartBuilder for CancellationBuilder<'_> {
+impl PartBuilder<PayError> for CancellationBuilder<'_> {
     async fn build_part(&mut self, plan: &PartPlan<'_>) -> Result<Option<(Submission, Vec<usize>)>, PayError> {
         match find_final_receipt(self.id, plan.parts)? {
             Some(_) => Ok(None),
@@ -81,14 +80,14 @@ impl Payer {
             let mut later_parts =
                 parts.iter().filter(|it| it[0].receipt.outgoing_sequence > receipt.receipt.outgoing_sequence);
             return match later_parts.find(|part| part[0].receipt.code != ResultCode::CANCELLED) {
-                Some(part) => Err(PayError::OtherContent(part[0].receipt.id)),
+                Some(part) => Err(PayError::Order(OrderError::OtherContent(part[0].receipt.id))),
                 None => Ok(Some(receipt)),
             };
         }
         match parts.last().map(|part| &part[0]) {
             None => Ok(None),
             Some(failure) if id.has_own_key(failure.parse_id().deadline_s) => {
-                Err(PayError::RetryableFailure(failure.receipt.id))
+                Err(PayError::Order(OrderError::RetryableFailure(failure.receipt.id)))
             }
             Some(_) => Err(IdError::EarlierOrder.into()),
         }

@@ -2,16 +2,13 @@
 
 use tilbury_client::ClientError;
 use tilbury_offer::{LegRole, Quote, QuoteError, QuoteTerms, QuoteView};
-use tilbury_orders::OrderId;
+use tilbury_orders::{Chain, Order, OrderError, OrderId, PartBuilder, PartPlan, RunError, Submission, TimeRange};
 use tilbury_types::{Address, Amount, Height, Leg, ProtocolRules, ResultCode, TransactionId, Transfer};
 
 use super::OrderOptions;
 use super::builder::count_key_prices;
-use crate::chain::{Chain, Submission};
 use crate::controls::{Requirements, fetch_signer_claims};
-use crate::engine::{Order, PartBuilder, PartPlan};
 use crate::error::PayError;
-use crate::expiry::TimeRange;
 use crate::funds::{DueRow, Fees};
 use crate::gateways::Payer;
 
@@ -86,9 +83,7 @@ impl Payer {
         let id = OrderId::parse(&terms.order);
         let payment = Leg::Transfer(terms.payment.clone());
         id.check_signing(&payment, audit.protocol_version, audit.timestamp_ms)?;
-        if let Some(reason) = &self.0.account.refusal {
-            return Err(PayError::Refused(reason.clone()));
-        }
+        self.check_sending()?;
         let key = id.build_key(0, &payment, true);
         let deadlines_s = terms.deadline_s.replace(key.deadline_s).into_iter().chain([key.deadline_s]);
         terms.expiry_ms = deadlines_s.map(|deadline_s| u64::from(deadline_s) * 1000).fold(terms.expiry_ms, u64::min);
@@ -135,8 +130,8 @@ impl Payer {
         };
         let mut builder = Acceptance { payer: self, quote, limit_ms: order.limit_ms, confirm_quote };
         let (part, is_from_earlier_run) = self.run_order(order, &mut builder).await.map_err(|error| match error {
-            PayError::RefusedByLedger(_, code) => QuoteError::QuoteRefused(code).into(),
-            PayError::TransactionExpired(_) => QuoteError::QuoteExpired(terms.expiry_ms).into(),
+            PayError::Order(OrderError::RefusedByLedger(_, code)) => QuoteError::QuoteRefused(code).into(),
+            PayError::Order(OrderError::TransactionExpired(_)) => QuoteError::QuoteExpired(terms.expiry_ms).into(),
             error => error,
         })?;
         let mut cause = part.iter().find(|it| it.receipt.code != ResultCode::ABORTED).unwrap_or(&part[0]).clone();
@@ -161,7 +156,7 @@ impl Payer {
 /// Checks that `quote` can execute at `time_ms`. Only the engine's proof may report that it has expired.
 fn check_lifetime(quote: &Quote, time_ms: u64) -> Result<(), PayError> {
     quote.check_expiry(time_ms).map_err(|error| match error {
-        QuoteError::QuoteExpired(_) => PayError::DeadlinePassed,
+        QuoteError::QuoteExpired(_) => PayError::Order(OrderError::DeadlinePassed),
         error => error.into(),
     })
 }
@@ -176,7 +171,7 @@ struct Acceptance<'a> {
     confirm_quote: Option<&'a (dyn Fn(&QuoteView) -> bool + Sync)>,
 }
 
-impl PartBuilder for Acceptance<'_> {
+impl PartBuilder<PayError> for Acceptance<'_> {
     async fn build_part(&mut self, plan: &PartPlan<'_>) -> Result<Option<(Submission, Vec<usize>)>, PayError> {
         let Self { payer, quote, .. } = *self;
         let terms = quote.get_terms();

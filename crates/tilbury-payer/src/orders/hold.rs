@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use tilbury_api::{LookupRequest, TransactionState, paths};
 use tilbury_client::{ClientError, HoldRequest, HoldState, HoldStatus, QueryClient, Search, limit_response_time};
-use tilbury_orders::OrderId;
+use tilbury_orders::{Chain, FinalReceipt, Order, OrderError, OrderId, ReceiptScan, RunError, TimeRange};
 use tilbury_types::{
     Address, Amount, Capture, Height, Hold, HoldId, Leg, MAX_KEY_LIFETIME_S, ResultCode, ShortBytes, compute_hash_lock,
     encode,
@@ -16,11 +16,8 @@ use tokio::sync::Semaphore;
 
 use super::OrderOptions;
 use super::builder::RowBuilder;
-use crate::chain::{Chain, FinalReceipt};
 use crate::controls::Requirements;
-use crate::engine::Order;
 use crate::error::{HoldError, PayError};
-use crate::expiry::{ReceiptScan, TimeRange};
 use crate::gateways::Payer;
 
 /// Number of ended holds that a payer remembers. They must cover the seconds by which a state proof can be old.
@@ -237,7 +234,7 @@ impl Payer {
                 let state = HoldState::from_open_hold(id, self.get_account(), hold, height);
                 return Ok(HoldResult { state, is_from_earlier_run: false });
             }
-            Err(error @ (PayError::Unresolved(..) | PayError::TimedOut)) => return Err(error),
+            Err(error @ (PayError::Unresolved(..) | PayError::Order(OrderError::TimedOut))) => return Err(error),
             Err(error) => error,
         };
         // Another attempt can be the cause of any failure or refusal.
@@ -248,13 +245,13 @@ impl Payer {
             }
             (Err(cause), PayError::Failed(id, _)) => Err(cause.mark_unresolved(Some(id))),
             (Err(cause), _) => Err(cause),
-            (Ok(None), PayError::DeadlinePassed) => {
+            (Ok(None), PayError::Order(OrderError::DeadlinePassed)) => {
                 let start_ms = end_ms.saturating_sub(u64::from(MAX_KEY_LIFETIME_S + 1) * 1000);
                 let mut scan =
                     ReceiptScan::start(self, TimeRange { start_ms, end_ms, is_offline: false }, None).await?;
                 match scan.find_part(|it| (it.receipt.id == id.to_terms_id()).then_some(1)).await? {
                     Some(_) => Err(HoldError::HoldEnded(id, "not open").into()),
-                    None => Err(PayError::Expired(scan.get_height())),
+                    None => Err(PayError::Order(OrderError::Expired(scan.get_height()))),
                 }
             }
             (Ok(None), error) => Err(error),

@@ -11,7 +11,7 @@ mod signed_file;
 mod unsigned_file;
 
 use futures_util::FutureExt;
-use tilbury_orders::OrderId;
+use tilbury_orders::{FinalReceipt, Order, OrderId, Part, PartBuilder, Run};
 use tilbury_types::Leg;
 
 pub use self::batch::{BatchOptions, BatchReport};
@@ -22,8 +22,6 @@ pub use self::exchange::ExchangeResult;
 pub(crate) use self::hold::HoldQueries;
 pub use self::hold::{HoldEnd, HoldResult, fetch_hold_for_end};
 pub use self::unsigned_file::MAX_OFFLINE_DAY_COUNT;
-use crate::chain::{FinalReceipt, Part};
-use crate::engine::{Order, PartBuilder, Run};
 use crate::error::PayError;
 use crate::gateways::Payer;
 
@@ -60,7 +58,11 @@ impl OrderOptions {
 
 impl Payer {
     /// Executes the indivisible `order`, and returns its receipts and whether they precede this call's attempts.
-    async fn run_order(&self, order: Order<'_>, builder: &mut impl PartBuilder) -> Result<(Part, bool), PayError> {
+    async fn run_order(
+        &self,
+        order: Order<'_>,
+        builder: &mut impl PartBuilder<PayError>,
+    ) -> Result<(Part, bool), PayError> {
         order.legs.iter().try_for_each(|leg| crate::row::check_leg(1, leg))?;
         let mut run = Run::new(self, order);
         // Erasing the type keeps a caller's `Send` check within the compiler's default recursion limit.
@@ -72,7 +74,7 @@ impl Payer {
     /// call is dropped, the order can still execute.
     ///
     /// # Errors
-    /// Returns [`PayError::Cancelled`] or [`PayError::Expired`] if the order is proven never to execute. No other error
+    /// Returns [`crate::OrderError::Cancelled`] or [`crate::OrderError::Expired`] if the order is proven never to execute. No other error
     /// proves that it is unpaid.
     pub async fn execute_order(&self, id: &str, leg: Leg, options: OrderOptions) -> Result<FinalReceipt, PayError> {
         let id = OrderId::parse(id);

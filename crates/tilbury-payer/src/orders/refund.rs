@@ -5,13 +5,13 @@ use std::num::NonZeroU32;
 
 use tilbury_api::describe_amount;
 use tilbury_client::ClientError;
-use tilbury_orders::{Conflict, IdError, OrderId};
+use tilbury_orders::{
+    Chain, Conflict, FinalReceipt, IdError, Order, OrderError, OrderId, PartBuilder, PartPlan, Run, Submission,
+};
 use tilbury_types::{Amount, Lane, Leg, Receipt, ReceiptDetail, Reference, ResultCode, TransactionId, Transfer};
 
 use super::OrderOptions;
 use super::builder::RowBuilder;
-use crate::chain::{Chain, FinalReceipt, Submission};
-use crate::engine::{Order, PartBuilder, PartPlan, Run};
 use crate::error::{PayError, RefundProblem};
 use crate::gateways::Payer;
 use crate::row::{format_refund_name, get_debit};
@@ -93,7 +93,7 @@ impl Refund {
         let mut remainder = amount.0;
         for earlier in self.fetch_earlier_refunds(payer).await? {
             if earlier.receipt.code == ResultCode::CANCELLED {
-                return Err(PayError::Cancelled(earlier.receipt.id));
+                return Err(PayError::Order(OrderError::Cancelled(earlier.receipt.id)));
             }
             // The ledger can have forgotten the next key of that release too.
             if !id.has_own_key(earlier.parse_id().deadline_s) {
@@ -128,7 +128,7 @@ struct RefundBuilder<'a> {
     refund: Refund,
 }
 
-impl PartBuilder for RefundBuilder<'_> {
+impl PartBuilder<PayError> for RefundBuilder<'_> {
     async fn build_part(&mut self, plan: &PartPlan<'_>) -> Result<Option<(Submission, Vec<usize>)>, PayError> {
         self.refund.check_leg(self.payer, &plan.legs[0]).await?;
         RowBuilder::new(self.payer).build_part(plan).await

@@ -5,12 +5,10 @@
 
 use std::collections::HashMap;
 
-use tilbury_orders::{EarlierOrders, OrderId};
+use tilbury_orders::{Chain, EarlierOrders, Order, OrderError, OrderId, PartBuilder, PartPlan, Run, Submission};
 use tilbury_types::{Compound, KeyId, MIN_PERMANENT_DEADLINE_S, Transaction, TransactionId, is_changeover_salt};
 
 use super::batch::{Batch, BatchOptions, BatchReport};
-use crate::chain::{Chain, Submission};
-use crate::engine::{Order, PartBuilder, PartPlan, Run};
 use crate::error::PayError;
 use crate::gateways::Payer;
 use crate::migrations::UPGRADE_NAME;
@@ -127,7 +125,7 @@ impl FileBuilder<'_> {
         if let Some(key_id) = find_revocation_key(&transaction.signed.body)
             && let Some(part) = payer.find_part(&key_id, true).await?
         {
-            return Err(PayError::Cancelled(part[0].receipt.id));
+            return Err(PayError::Order(OrderError::Cancelled(part[0].receipt.id)));
         }
         for (owner, key) in transaction.compound.instructions.iter().filter_map(|it| it.owner.zip(it.key)) {
             match payer.search_part(&owner, &key.id).await {
@@ -156,13 +154,13 @@ impl FileBuilder<'_> {
 
 struct UpgradeBuilder<'a>(SignedPart<'a>);
 
-impl PartBuilder for UpgradeBuilder<'_> {
+impl PartBuilder<PayError> for UpgradeBuilder<'_> {
     async fn build_part(&mut self, _: &PartPlan<'_>) -> Result<Option<(Submission, Vec<usize>)>, PayError> {
         Ok(Some((self.0.to_submission(), vec![0])))
     }
 }
 
-impl PartBuilder for FileBuilder<'_> {
+impl PartBuilder<PayError> for FileBuilder<'_> {
     async fn build_part(&mut self, plan: &PartPlan<'_>) -> Result<Option<(Submission, Vec<usize>)>, PayError> {
         let part = match plan.key {
             Some(key) => self.parts.by_key.get(&key.id),
@@ -214,7 +212,7 @@ impl Batch<'_> {
             let leg_count = part.get_instruction().legs.len();
             match self.payer.search_keyless_part(&first_id, leg_count).await? {
                 Some(receipts) if receipts[0].receipt.code.is_refusal() => {
-                    return Err(PayError::RefusedByLedger(first_id, receipts[0].receipt.code));
+                    return Err(PayError::Order(OrderError::RefusedByLedger(first_id, receipts[0].receipt.code)));
                 }
                 Some(receipts) => runs[0].apply_part(receipts),
                 None => break,

@@ -1,10 +1,10 @@
 //! Builds the transactions that offline signers sign.
 
+use tilbury_orders::Chain;
 use tilbury_types::{Compound, Instruction, MAX_OFFLINE_VALIDITY_MS, ProtocolRules, TransactionId, to_changeover_salt};
 
 use super::batch::{Batch, BatchOptions};
 use super::builder::{count_fitting_legs, count_key_prices, generate_salt};
-use crate::chain::Chain;
 use crate::error::PayError;
 use crate::funds::DueRow;
 use crate::gateways::Payer;

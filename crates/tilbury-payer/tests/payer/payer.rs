@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tilbury_client::{ClientError, GatewayPool, QueryClient, get_unix_time_ms};
 use tilbury_payer::{
-    BatchName, BatchOptions, OrderId, PayError, Payer, PayerConfig, PayerSetup, Row, RowOutcome, RowResult,
+    BatchName, BatchOptions, OrderError, OrderId, PayError, Payer, PayerConfig, PayerSetup, Row, RowOutcome, RowResult,
     format_results,
 };
 use tilbury_payment_file::PaymentRow;
@@ -91,7 +91,10 @@ async fn refuses_an_edit_of_a_paid_row() {
     let sender = Sender::start();
     let id = sender.pay_amounts(&[1, 2]).await.unwrap()[1].id;
     let result = sender.pay_amounts(&[1, 3]).await;
-    assert!(matches!(result, Err(PayError::OtherContent(other_id)) if Some(other_id) == id), "{result:?}");
+    assert!(
+        matches!(result, Err(PayError::Order(OrderError::OtherContent(other_id))) if Some(other_id) == id),
+        "{result:?}"
+    );
     assert_eq!(sender.chain.list_paid_amounts(), [1, 2]);
 }
 

@@ -1,7 +1,7 @@
 //! The results, error codes and exit codes of the commands that send transactions.
 
 use serde_json::json;
-use tilbury_payer::{PayError, RowOutcome, RowResult};
+use tilbury_payer::{OrderError, PayError, RowOutcome, RowResult};
 use tilbury_payment_file::PaymentFileError;
 
 use super::payer_arguments::RunEffect;
@@ -58,7 +58,7 @@ impl OutcomeError {
         explain_error: impl FnOnce(tilbury_client::ClientError) -> anyhow::Error,
     ) -> Self {
         let exit_code = match error {
-            PayError::Failed(..) | PayError::Expired(_) => FAILED_EXIT_CODE,
+            PayError::Failed(..) | PayError::Order(OrderError::Expired(_)) => FAILED_EXIT_CODE,
             // Only the chain knows whether an earlier run has a transaction in flight.
             PayError::Client(ref cause) if effect == RunEffect::Retry && !cause.is_forbidden() => UNKNOWN_EXIT_CODE,
             _ if error.is_unresolved() => UNKNOWN_EXIT_CODE,

@@ -4,15 +4,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tilbury_client::ClientError;
+use crate::EarlierOrders;
+use futures_util::FutureExt;
 use tilbury_light::{VerifiedAccount, VerifiedHeader, VerifiedReceipts};
-use tilbury_orders::EarlierOrders;
 use tilbury_types::{
     AccountRecord, Address, ChainId, Hash, Height, IdempotencyKey, KeyId, KeyedReceiptId, Leg, Receipt, ResultCode,
     Transaction, TransactionId,
 };
 
-use crate::error::PayError;
+use crate::error::RunError;
 use crate::outcome::Progress;
 use crate::recent_keys::RecentKeys;
 
@@ -40,8 +40,13 @@ impl FinalReceipt {
         }
     }
 
+    /// Iterates over the receipts of `verified`, of which there is at least one.
+    pub fn iterate_verified(verified: &VerifiedReceipts) -> impl Iterator<Item = Self> {
+        verified.get_receipts().iter().map(|receipt| Self::new(receipt.clone(), verified.get_block()))
+    }
+
     /// Returns the fields of the receipt's ID, which are meaningful only if its instruction has used a key.
-    pub(crate) fn parse_id(&self) -> KeyedReceiptId {
+    pub fn parse_id(&self) -> KeyedReceiptId {
         KeyedReceiptId::from_id(&self.receipt.id)
     }
 }
@@ -52,28 +57,25 @@ impl AsRef<Receipt> for FinalReceipt {
     }
 }
 
-pub(crate) fn iterate_receipts(verified: &VerifiedReceipts) -> impl Iterator<Item = FinalReceipt> {
-    verified.get_receipts().iter().map(|receipt| FinalReceipt::new(receipt.clone(), verified.get_block()))
-}
-
-pub(crate) fn get_first_receipt(verified: &VerifiedReceipts) -> FinalReceipt {
-    iterate_receipts(verified).next().expect("a payment proof has a receipt")
-}
-
 /// The receipts of all legs of one instruction. There is at least one.
-pub(crate) type Part = Arc<[FinalReceipt]>;
+pub type Part = Arc<[FinalReceipt]>;
 
 /// The account before a final block.
 #[derive(Clone, Debug)]
-pub(crate) struct Audit {
-    pub(crate) record: AccountRecord,
-    pub(crate) height: Height,
-    pub(crate) timestamp_ms: u64,
-    pub(crate) protocol_version: u16,
+pub struct Audit {
+    /// The account's record.
+    pub record: AccountRecord,
+    /// The block's height.
+    pub height: Height,
+    /// The block's Unix time.
+    pub timestamp_ms: u64,
+    /// The block's protocol version.
+    pub protocol_version: u16,
 }
 
 impl Audit {
-    pub(crate) fn from_account(account: &VerifiedAccount) -> Self {
+    /// Returns the audit that `account` proves.
+    pub fn from_account(account: &VerifiedAccount) -> Self {
         let block = account.get_block();
         Self {
             record: account.get_record().cloned().unwrap_or_default(),
@@ -85,18 +87,23 @@ impl Audit {
 }
 
 /// The answer to a request for consecutive receipts.
-pub(crate) enum ReceiptPage {
+pub enum ReceiptPage {
     /// The first of them, or none if the gateways withhold the first.
     Receipts(Vec<FinalReceipt>),
     /// No gateway has a receipt below this sequence number.
-    Pruned { first_retained_sequence: u64 },
+    Pruned {
+        /// It is only a claim.
+        first_retained_sequence: u64,
+    },
 }
 
 /// One attempt to execute a part.
-pub(crate) enum Submission {
+pub enum Submission {
     /// A part with one leg, which can share its transaction with those of other orders.
     Packed {
+        /// The part's key.
         key: IdempotencyKey,
+        /// Its leg.
         leg: Leg,
         /// The transaction must not execute after this Unix time.
         valid_until_ms: u64,
@@ -105,16 +112,19 @@ pub(crate) enum Submission {
     },
     /// A transaction that has the part.
     Signed {
+        /// The transaction.
         transaction: Box<Transaction>,
+        /// The part's key, if it has one.
         key: Option<IdempotencyKey>,
         /// The index of the part's first leg among those of the transaction.
         position: usize,
+        /// The number of the part's legs.
         leg_count: usize,
     },
 }
 
 impl Submission {
-    pub(crate) fn get_leg_count(&self) -> usize {
+    fn get_leg_count(&self) -> usize {
         match self {
             Self::Packed { .. } => 1,
             Self::Signed { leg_count, .. } => *leg_count,
@@ -122,7 +132,7 @@ impl Submission {
     }
 
     /// Returns the ID that the receipt of the part's first leg has if the part of `account` executes.
-    pub(crate) fn compute_first_id(&self, chain_id: &ChainId, account: &Address) -> TransactionId {
+    pub fn compute_first_id(&self, chain_id: &ChainId, account: &Address) -> TransactionId {
         match self {
             Self::Packed { key, .. } | Self::Signed { key: Some(key), .. } => KeyedReceiptId {
                 prefix: key.id.compute_receipt_prefix(chain_id, account),
@@ -140,7 +150,7 @@ impl Submission {
 
 /// How a [`Submission`] has ended.
 #[derive(Clone)]
-pub(crate) enum AttemptResult {
+pub enum AttemptResult {
     /// Its key has these receipts, from this attempt or from another one.
     Executed(Part),
     /// The ledger has refused it, with this receipt.
@@ -156,22 +166,29 @@ pub(crate) enum AttemptResult {
 }
 
 /// What does not change while a payer runs.
-pub(crate) struct Account {
-    pub(crate) chain_id: ChainId,
-    pub(crate) address: Address,
-    pub(crate) earlier_orders: EarlierOrders,
-    pub(crate) recent_keys: RecentKeys,
-    /// See [`crate::PayerSetup::export_time_ms`].
-    pub(crate) export_time_ms: Option<u64>,
-    /// See [`crate::PayerSetup::refusal`].
-    pub(crate) refusal: Option<String>,
-    pub(crate) validity: Duration,
-    pub(crate) timeout: Option<Duration>,
-    pub(crate) gateway_count: usize,
+pub struct Account {
+    /// The chain.
+    pub chain_id: ChainId,
+    /// The account that pays.
+    pub address: Address,
+    /// What is known of the orders of earlier releases.
+    pub earlier_orders: EarlierOrders,
+    /// The keys that its runs have read while that is [`EarlierOrders::Unknown`].
+    pub recent_keys: RecentKeys,
+    /// The genesis time of an exported chain, which lacks earlier receipts.
+    pub export_time_ms: Option<u64>,
+    /// Time for which a signed transaction can execute.
+    pub validity: Duration,
+    /// Number of gateways, each of which can claim falsely that a key is used.
+    pub gateway_count: usize,
 }
 
-/// The chain as one account sees it: through gateways, or in the model-based test.
-pub(crate) trait Chain: Sync {
+/// The chain as one account sees it: through gateways, through the npm package, or in the model-based test.
+pub trait Chain: Sync {
+    /// The error of a run.
+    type Error: RunError;
+
+    /// Returns what does not change during a run.
     fn get_account_settings(&self) -> &Account;
 
     /// Returns the Unix time of the local clock. It decides when to stop trying, and never a result.
@@ -181,24 +198,37 @@ pub(crate) trait Chain: Sync {
     fn get_audit(&self) -> Arc<Audit>;
 
     /// Returns an audit that includes every block which is final now, and makes it the latest one.
-    fn fetch_settled_audit(&self) -> impl Future<Output = Result<Arc<Audit>, PayError>> + Send;
+    fn fetch_settled_audit(&self) -> impl Future<Output = Result<Arc<Audit>, Self::Error>> + Send;
 
     /// Returns the part with the key `key_id`. With `is_thorough`, it asks every gateway and its archive.
     fn find_part(
         &self,
         key_id: &KeyId,
         is_thorough: bool,
-    ) -> impl Future<Output = Result<Option<Part>, PayError>> + Send;
+    ) -> impl Future<Output = Result<Option<Part>, Self::Error>> + Send;
 
     /// Returns the account's receipts from `first_sequence` on, up to `last_sequence` at most.
     fn fetch_receipts(
         &self,
         first_sequence: u64,
         last_sequence: u64,
-    ) -> impl Future<Output = Result<ReceiptPage, ClientError>> + Send;
+    ) -> impl Future<Output = Result<ReceiptPage, Self::Error>> + Send;
 
     /// Sends `submission` until it has a result, first to the gateway at `gateway_index`.
     fn submit_part(&self, submission: Submission, gateway_index: usize) -> impl Future<Output = AttemptResult> + Send;
+
+    /// Fails if the caller forbids sending. A run still reports what has executed.
+    ///
+    /// # Errors
+    /// Returns the caller's reason.
+    fn check_sending(&self) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
+    /// Returns the result of `step`, which ends with a new part, or `None` after the caller's timeout.
+    fn limit_step<T>(&self, step: impl Future<Output = T> + Send) -> impl Future<Output = Option<T>> + Send {
+        step.map(Some)
+    }
 
     /// Reports the result of `build_progress`, if anyone listens.
     fn report_progress(&self, build_progress: impl FnOnce() -> Progress);

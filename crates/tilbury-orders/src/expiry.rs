@@ -6,19 +6,23 @@ use std::sync::Arc;
 use tilbury_types::{Height, KeyId, MAX_OFFLINE_VALIDITY_MS, MAX_VALIDITY_MS, TransactionBody};
 
 use crate::chain::{Audit, Chain, FinalReceipt, Part, ReceiptPage};
-use crate::error::PayError;
+use crate::error::OrderError;
+use crate::guard::Guard;
 
 /// The timestamps of the blocks that can execute an order or a transaction, with both ends.
 #[derive(Clone, Copy)]
-pub(crate) struct TimeRange {
-    pub(crate) start_ms: u64,
-    pub(crate) end_ms: u64,
+pub struct TimeRange {
+    /// The first timestamp.
+    pub start_ms: u64,
+    /// The last timestamp.
+    pub end_ms: u64,
     /// Whether it is that of an offline transaction, which another run can have sent.
-    pub(crate) is_offline: bool,
+    pub is_offline: bool,
 }
 
 impl TimeRange {
-    pub(crate) fn from_body(body: &TransactionBody) -> Self {
+    /// Returns the range in which `body` can execute.
+    pub fn from_body(body: &TransactionBody) -> Self {
         let is_offline = body.is_offline();
         let validity_ms = if is_offline { MAX_OFFLINE_VALIDITY_MS } else { MAX_VALIDITY_MS };
         Self { start_ms: body.valid_until_ms.saturating_sub(validity_ms), end_ms: body.valid_until_ms, is_offline }
@@ -26,7 +30,7 @@ impl TimeRange {
 }
 
 /// Reads every receipt of the account in a [`TimeRange`].
-pub(crate) struct ReceiptScan<'a, C> {
+pub struct ReceiptScan<'a, C> {
     chain: &'a C,
     end_ms: u64,
     /// An audit from after the range, which counts all of its receipts.
@@ -35,16 +39,16 @@ pub(crate) struct ReceiptScan<'a, C> {
     page: VecDeque<FinalReceipt>,
 }
 
-fn describe_gap(sequence: u64) -> PayError {
-    PayError::UnprovenExpiry(format!("no gateway serves the account's receipt {sequence}"))
+fn describe_gap(sequence: u64) -> OrderError {
+    OrderError::UnprovenExpiry(format!("no gateway serves the account's receipt {sequence}"))
 }
 
 /// Returns a sequence number below which every receipt precedes `start_ms`. The account has `receipt_count` receipts.
-pub(crate) async fn find_first_sequence(
-    chain: &impl Chain,
+pub(crate) async fn find_first_sequence<C: Chain>(
+    chain: &C,
     start_ms: u64,
     receipt_count: u64,
-) -> Result<u64, PayError> {
+) -> Result<u64, C::Error> {
     // Only a proven timestamp raises the result. A claim of pruning just narrows the search.
     let mut first_sequence = 1;
     let mut candidates = 1..receipt_count + 1;
@@ -70,9 +74,9 @@ pub(crate) async fn find_first_sequence(
 
 impl<'a, C: Chain> ReceiptScan<'a, C> {
     /// Waits for a final block after `range`. `first_sequence` is a lower bound of the receipts of interest, if one is known.
-    pub(crate) async fn start(chain: &'a C, range: TimeRange, first_sequence: Option<u64>) -> Result<Self, PayError> {
+    pub async fn start(chain: &'a C, range: TimeRange, first_sequence: Option<u64>) -> Result<Self, C::Error> {
         let mut audit = chain.get_audit();
-        while audit.timestamp_ms <= range.end_ms {
+        while audit.timestamp_ms <= range.end_ms && Guard::AuditAfterRange.is_enabled() {
             audit = chain.fetch_settled_audit().await?;
         }
         let next_sequence = match first_sequence {
@@ -88,17 +92,18 @@ impl<'a, C: Chain> ReceiptScan<'a, C> {
     }
 
     /// Returns the height of the block after the range.
-    pub(crate) fn get_height(&self) -> Height {
+    pub fn get_height(&self) -> Height {
         self.audit.height
     }
 
     /// Returns the next receipt, or `None` at the end of the range.
-    pub(crate) async fn read_receipt(&mut self) -> Result<Option<FinalReceipt>, PayError> {
+    pub(crate) async fn read_receipt(&mut self) -> Result<Option<FinalReceipt>, C::Error> {
         let last_sequence = self.audit.record.outgoing_sequence;
         if self.page.is_empty() && self.next_sequence <= last_sequence {
             self.page = match self.chain.fetch_receipts(self.next_sequence, last_sequence).await? {
                 ReceiptPage::Receipts(receipts) if !receipts.is_empty() => receipts.into(),
-                _ => return Err(describe_gap(self.next_sequence)),
+                _ if !Guard::CompleteReceipts.is_enabled() => return Ok(None),
+                _ => return Err(describe_gap(self.next_sequence).into()),
             };
             self.next_sequence += self.page.len() as u64;
         }
@@ -106,7 +111,7 @@ impl<'a, C: Chain> ReceiptScan<'a, C> {
     }
 
     /// Returns the next part with the key `key_id`, or `None` if the range has no such part.
-    pub(crate) async fn find_keyed_part(&mut self, key_id: &KeyId) -> Result<Option<Part>, PayError> {
+    pub async fn find_keyed_part(&mut self, key_id: &KeyId) -> Result<Option<Part>, C::Error> {
         let account = self.chain.get_account_settings();
         let prefix = key_id.compute_receipt_prefix(&account.chain_id, &account.address);
         let get_leg_count = |receipt: &FinalReceipt| {
@@ -116,10 +121,10 @@ impl<'a, C: Chain> ReceiptScan<'a, C> {
     }
 
     /// Returns the next part for whose first receipt `get_leg_count` has a result, or `None` if the range has no such part.
-    pub(crate) async fn find_part(
+    pub async fn find_part(
         &mut self,
         get_leg_count: impl Fn(&FinalReceipt) -> Option<usize>,
-    ) -> Result<Option<Part>, PayError> {
+    ) -> Result<Option<Part>, C::Error> {
         while let Some(receipt) = self.read_receipt().await? {
             let Some(leg_count) = get_leg_count(&receipt) else { continue };
             // The legs of an instruction have consecutive sequence numbers.

@@ -6,12 +6,12 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
+use crate::{KeyDigest, MAX_TIME_LEAD_MS};
 use futures_util::lock::Mutex;
-use tilbury_orders::{KeyDigest, MAX_TIME_LEAD_MS};
 use tilbury_types::{KeyId, TIMED_ID_LIFETIME_S};
 
 use crate::chain::{Audit, Chain, Part};
-use crate::error::PayError;
+use crate::error::{OrderError, RunError};
 use crate::expiry::{ReceiptScan, find_first_sequence};
 
 /// The longest time from the start of an ID to its end, which is rounded up to a second.
@@ -41,13 +41,14 @@ impl KeyIndex {
     }
 
     /// Adds the keys of the further receipts that `audit` counts. It can be dropped between two receipts.
-    async fn read_receipts(&mut self, chain: &impl Chain, audit: &Arc<Audit>) -> Result<(), PayError> {
+    async fn read_receipts<C: Chain>(&mut self, chain: &C, audit: &Arc<Audit>) -> Result<(), C::Error> {
         let mut scan = ReceiptScan::from_sequence(chain, audit.clone(), self.next_sequence);
         while let Some(receipt) = scan.read_receipt().await? {
             if self.parts.len() >= MAX_KEY_COUNT {
-                return Err(PayError::UnprovenKey(format!(
+                return Err(OrderError::UnprovenKey(format!(
                     "the account has used {MAX_KEY_COUNT} keys within 15 minutes"
-                )));
+                ))
+                .into());
             }
             let id = receipt.parse_id();
             if id.leg_index == 0 {
@@ -63,38 +64,38 @@ impl KeyIndex {
 
 /// The account's recent keys. Concurrent orders share them, so that each receipt is read once.
 #[derive(Default)]
-pub(crate) struct RecentKeys(Mutex<Option<KeyIndex>>);
+pub struct RecentKeys(Mutex<Option<KeyIndex>>);
 
 impl RecentKeys {
     /// Returns the part with the key `key_id`. `None` proves that no block from `start_ms` up to `audit` has executed one.
-    pub(crate) async fn find_part(
+    pub(crate) async fn find_part<C: Chain>(
         &self,
-        chain: &impl Chain,
+        chain: &C,
         audit: &Arc<Audit>,
         start_ms: u64,
         key_id: &KeyId,
-    ) -> Result<Option<Part>, PayError> {
+    ) -> Result<Option<Part>, C::Error> {
         let search = async {
             let Some(sequence) = self.find_sequence(chain, audit, start_ms, key_id).await? else { return Ok(None) };
             // The index can be ahead of `audit`.
             ReceiptScan::from_sequence(chain, chain.get_audit(), sequence).find_keyed_part(key_id).await
         };
-        search.await.map_err(|error| match error {
-            PayError::UnprovenExpiry(cause) => PayError::UnprovenKey(cause),
-            error => error,
+        search.await.map_err(|error: C::Error| match error.get_order_error() {
+            Some(OrderError::UnprovenExpiry(cause)) => OrderError::UnprovenKey(cause.clone()).into(),
+            _ => error,
         })
     }
 
-    async fn find_sequence(
+    async fn find_sequence<C: Chain>(
         &self,
-        chain: &impl Chain,
+        chain: &C,
         audit: &Arc<Audit>,
         start_ms: u64,
         key_id: &KeyId,
-    ) -> Result<Option<u64>, PayError> {
+    ) -> Result<Option<u64>, C::Error> {
         let account = chain.get_account_settings();
         if account.export_time_ms.is_some_and(|export_time_ms| export_time_ms >= start_ms) {
-            return Err(PayError::UnprovenKey("it can precede the export of this chain".into()));
+            return Err(OrderError::UnprovenKey("it can precede the export of this chain".into()).into());
         }
         let mut stored_index = self.0.lock().await;
         let index = match &mut *stored_index {
@@ -107,7 +108,7 @@ impl RecentKeys {
         index.advance_start(audit.timestamp_ms.saturating_sub(MAX_ID_SPAN_MS).min(start_ms));
         if let Err(error) = index.read_receipts(chain, audit).await {
             // The missing receipts can precede the start of the next ID.
-            stored_index.take_if(|_| matches!(error, PayError::UnprovenExpiry(_)));
+            stored_index.take_if(|_| matches!(error.get_order_error(), Some(OrderError::UnprovenExpiry(_))));
             return Err(error);
         }
         Ok(index.sequences.get(&KeyDigest::from_key(&account.address, key_id)).copied())

@@ -5,14 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use tilbury_orders::{Conflict, EarlierOrders, IdError, OrderId, OrderState};
+use crate::{Conflict, EarlierOrders, IdError, OrderId, OrderState};
 use tilbury_types::{
     Height, IdempotencyKey, KeyId, Leg, MAX_LEG_COUNT, ResultCode, TIMED_ID_LIFETIME_S, TransactionId,
 };
 
 use crate::chain::{AttemptResult, Chain, Part, Submission};
-use crate::error::PayError;
+use crate::error::{OrderError, RunError};
 use crate::expiry::{ReceiptScan, TimeRange};
+use crate::guard::Guard;
 use crate::outcome::{Progress, RowOutcome, RowResult};
 
 /// A transaction with more legs can expire on a slow link. The next attempt has its legs divided by [`SHRINK_DIVISOR`].
@@ -21,29 +22,32 @@ const SHRINK_DIVISOR: usize = 8;
 
 /// What a caller wants to execute once.
 #[derive(Clone, Copy)]
-pub(crate) struct Order<'a> {
+pub struct Order<'a> {
     /// Without one, the parts have no keys. The run then signs each row only once, and a rerun is a new order.
-    pub(crate) id: Option<&'a OrderId>,
-    pub(crate) legs: &'a [Leg],
+    pub id: Option<&'a OrderId>,
+    /// Its rows.
+    pub legs: &'a [Leg],
     /// Whether all rows form one part.
-    pub(crate) is_indivisible: bool,
+    pub is_indivisible: bool,
     /// Whether the order's failures are final, even if its ID is a name.
-    pub(crate) is_failure_final: bool,
+    pub is_failure_final: bool,
     /// The Unix time after which this run's transactions must not execute.
-    pub(crate) limit_ms: Option<u64>,
+    pub limit_ms: Option<u64>,
     /// The index of its first part. The lower ones are other refunds of the same payment.
-    pub(crate) first_part_index: u32,
+    pub first_part_index: u32,
     /// Whether this run has generated the ID, so that no other one has used it.
-    pub(crate) is_new: bool,
-    /// Whether its transactions are already signed, by a run that has compared it with the account's changeover.
-    pub(crate) is_presigned: bool,
+    pub is_new: bool,
+    /// Whether its transactions are already signed, by a run that has checked its ID.
+    pub is_presigned: bool,
+    /// The lowest sequence number that the receipts of its transactions can have, if they were signed before this run.
+    pub first_sequence: Option<u64>,
     /// The time in which its only transaction can execute, if the run cannot sign another.
-    pub(crate) signed_range: Option<TimeRange>,
+    pub signed_range: Option<TimeRange>,
 }
 
 impl<'a> Order<'a> {
     /// Returns the order with `id` whose `legs` form one part, and whose failure is final.
-    pub(crate) fn from_legs(id: Option<&'a OrderId>, legs: &'a [Leg]) -> Self {
+    pub fn from_legs(id: Option<&'a OrderId>, legs: &'a [Leg]) -> Self {
         Self {
             id,
             legs,
@@ -53,36 +57,40 @@ impl<'a> Order<'a> {
             first_part_index: 0,
             is_new: false,
             is_presigned: false,
+            first_sequence: None,
             signed_range: None,
         }
     }
 }
 
 /// What the engine has decided about the next part.
-pub(crate) struct PartPlan<'a> {
-    pub(crate) state: &'a OrderState<'a>,
-    pub(crate) legs: &'a [Leg],
+pub struct PartPlan<'a> {
+    /// The order, less the parts that have executed.
+    pub state: &'a OrderState<'a>,
+    /// The order's rows.
+    pub legs: &'a [Leg],
     /// The parts that have executed.
-    pub(crate) parts: &'a [Part],
+    pub parts: &'a [Part],
     /// The key of a part that starts with the first due row.
-    pub(crate) key: Option<IdempotencyKey>,
+    pub key: Option<IdempotencyKey>,
     /// The Unix time by the local clock, or by the latest block if that is later.
-    pub(crate) time_ms: u64,
+    pub time_ms: u64,
     /// The expiry of a transaction that is signed now.
-    pub(crate) valid_until_ms: u64,
-    pub(crate) max_leg_count: usize,
+    pub valid_until_ms: u64,
+    /// The number of legs that the part may have at most.
+    pub max_leg_count: usize,
     /// Whether the latest audit is a settled one, so that a refusal ends the run.
-    pub(crate) is_settled: bool,
+    pub is_settled: bool,
 }
 
 /// Turns a plan into a transaction. It is all that differs between payments, signed files, holds and exchanges.
-pub(crate) trait PartBuilder: Send {
+pub trait PartBuilder<E>: Send {
     /// Returns the next part, with the indices of its rows, or `None` to end the run. Its key must have the plan's ID,
     /// and its rows must be due.
     fn build_part(
         &mut self,
         plan: &PartPlan<'_>,
-    ) -> impl Future<Output = Result<Option<(Submission, Vec<usize>)>, PayError>> + Send;
+    ) -> impl Future<Output = Result<Option<(Submission, Vec<usize>)>, E>> + Send;
 }
 
 /// The part that this run has sent, until it has a receipt.
@@ -104,7 +112,7 @@ impl SentPart {
 }
 
 /// One execution of an order.
-pub(crate) struct Run<'a, C> {
+pub struct Run<'a, C> {
     chain: &'a C,
     order: Order<'a>,
     state: OrderState<'a>,
@@ -122,7 +130,8 @@ pub(crate) struct Run<'a, C> {
 }
 
 impl<'a, C: Chain> Run<'a, C> {
-    pub(crate) fn new(chain: &'a C, order: Order<'a>) -> Self {
+    /// Starts a run of `order`. It sends no request.
+    pub fn new(chain: &'a C, order: Order<'a>) -> Self {
         Self {
             chain,
             order,
@@ -131,35 +140,39 @@ impl<'a, C: Chain> Run<'a, C> {
             is_own_part: Vec::new(),
             sent_part: None,
             expiry_height: None,
-            start_sequence: chain.get_audit().record.outgoing_sequence + 1,
+            start_sequence: order.first_sequence.unwrap_or_else(|| chain.get_audit().record.outgoing_sequence + 1),
             max_leg_count: MAX_LEG_COUNT,
             unused_key_time_ms: None,
         }
     }
 
-    pub(crate) fn get_state(&self) -> &OrderState<'a> {
+    /// Returns the order, less the parts that have been read.
+    pub fn get_state(&self) -> &OrderState<'a> {
         &self.state
     }
 
-    pub(crate) fn get_parts(&self) -> &[Part] {
+    /// Returns the parts that have been read.
+    pub fn get_parts(&self) -> &[Part] {
         &self.parts
     }
 
-    pub(crate) fn get_next_part_index(&self) -> u32 {
+    /// Returns the index of the first part that has not been read.
+    pub fn get_next_part_index(&self) -> u32 {
         self.order.first_part_index + self.parts.len() as u32
     }
 
     /// Returns the key that the next part or a cancellation would use.
-    pub(crate) fn derive_next_key_id(&self) -> Option<KeyId> {
+    pub fn derive_next_key_id(&self) -> Option<KeyId> {
         self.order.id.map(|id| id.derive_key_id(self.get_next_part_index()))
     }
 
-    pub(crate) fn has_due_rows(&self) -> bool {
+    /// Returns whether a row has no outcome that ends this run.
+    pub fn has_due_rows(&self) -> bool {
         self.state.get_due_count() > 0 && self.expiry_height.is_none()
     }
 
     /// Subtracts `part`, which must be the next one.
-    pub(crate) fn apply_part(&mut self, part: Part) {
+    pub fn apply_part(&mut self, part: Part) {
         // A gateway can have hidden a part from before the start until this run sent its own.
         let is_own = self.sent_part.take().is_some() && part[0].receipt.outgoing_sequence >= self.start_sequence;
         self.state.apply_part(&part, is_own);
@@ -171,7 +184,7 @@ impl<'a, C: Chain> Run<'a, C> {
     }
 
     /// Subtracts the next part if a gateway serves it, and returns whether one does.
-    pub(crate) async fn read_next_part(&mut self, is_thorough: bool) -> Result<bool, PayError> {
+    pub async fn read_next_part(&mut self, is_thorough: bool) -> Result<bool, C::Error> {
         let Some(key_id) = self.derive_next_key_id() else { return Ok(false) };
         let mut part = self.chain.find_part(&key_id, is_thorough).await?;
         // A gateway's denial must not decide about a key that the ledger can have forgotten.
@@ -190,10 +203,11 @@ impl<'a, C: Chain> Run<'a, C> {
             && id.is_timed()
             && !self.order.is_new
             && self.can_send()
+            && Guard::RecentKeys.is_enabled()
     }
 
     /// Subtracts the parts that the gateways serve, while a row is due.
-    pub(crate) async fn read_parts(&mut self, is_thorough: bool) -> Result<(), PayError> {
+    pub async fn read_parts(&mut self, is_thorough: bool) -> Result<(), C::Error> {
         let is_unused = self.order.is_new && self.sent_part.is_none();
         // No payer signs the part after a cancellation.
         let is_open = |run: &Self| !matches!(run.state.get_conflict(), Some(Conflict::Cancelled(_)));
@@ -202,53 +216,54 @@ impl<'a, C: Chain> Run<'a, C> {
     }
 
     /// Fails if a part that has executed forbids further rows.
-    pub(crate) fn check_conflict(&self) -> Result<(), PayError> {
+    pub fn check_conflict(&self) -> Result<(), C::Error> {
         match self.state.get_conflict() {
             None => Ok(()),
-            Some(Conflict::Cancelled(id)) => Err(PayError::Cancelled(id)),
-            Some(Conflict::OtherContent(id)) => Err(PayError::OtherContent(id)),
-            Some(Conflict::EarlierRelease(_)) => Err(IdError::EarlierOrder.into()),
+            Some(Conflict::Cancelled(_)) if !Guard::Cancellation.is_enabled() => Ok(()),
+            Some(Conflict::OtherContent(_)) if !Guard::PaidRowsRemain.is_enabled() => Ok(()),
+            Some(Conflict::Cancelled(id)) => Err(OrderError::Cancelled(id).into()),
+            Some(Conflict::OtherContent(id)) => Err(OrderError::OtherContent(id).into()),
+            Some(Conflict::EarlierRelease(_)) => Err(OrderError::Id(IdError::EarlierOrder).into()),
         }
     }
 
     /// Returns the receipt ID of the first row that has failed and is due again.
-    pub(crate) fn find_due_failure(&self) -> Option<TransactionId> {
+    pub fn find_due_failure(&self) -> Option<TransactionId> {
         let row = self.state.iterate_due_rows().find_map(|index| self.state.get_receipt(index))?;
         Some(self.parts[row.part_position][row.leg_index].receipt.id)
     }
 
     /// Returns the plan of the next part, or the reason why none may be signed. A row must be due.
-    pub(crate) fn plan_part(&self, is_settled: bool) -> Result<PartPlan<'_>, PayError> {
+    pub fn plan_part(&self, is_settled: bool) -> Result<PartPlan<'_>, C::Error> {
         let account = self.chain.get_account_settings();
         let audit = self.chain.get_audit();
         self.check_conflict()?;
         if self.order.is_failure_final
             && let Some(id) = self.find_due_failure()
         {
-            return Err(PayError::RetryableFailure(id));
+            return Err(OrderError::RetryableFailure(id).into());
         }
         let first_leg = &self.order.legs[self.state.iterate_due_rows().next().expect("a row is due")];
         let part_index = self.get_next_part_index();
-        if let Some(id) = self.order.id {
-            id.check_signing(first_leg, audit.protocol_version, audit.timestamp_ms)?;
-            if !self.order.is_presigned {
-                account.earlier_orders.check_signing(id, part_index)?;
+        if let Some(id) = self.order.id.filter(|_| !self.order.is_presigned) {
+            id.check_signing(first_leg, audit.protocol_version, audit.timestamp_ms).map_err(OrderError::Id)?;
+            if Guard::EarlierOrders.is_enabled() {
+                account.earlier_orders.check_signing(id, part_index).map_err(OrderError::Id)?;
             }
         }
-        if let Some(reason) = &account.refusal {
-            return Err(PayError::Refused(reason.clone()));
-        }
+        self.chain.check_sending()?;
         let time_ms = self.get_time_ms();
         if self.order.limit_ms.is_some_and(|limit_ms| limit_ms <= time_ms) {
-            return Err(PayError::DeadlinePassed);
+            return Err(OrderError::DeadlinePassed.into());
         }
         let preferred_ms = time_ms + account.validity.as_millis() as u64;
         // The ledger retains a key that has executed since the proof for this long.
         let retention_end_ms = self.unused_key_time_ms.map(|it| it + u64::from(TIMED_ID_LIFETIME_S) * 1000);
         if retention_end_ms.is_some_and(|end_ms| end_ms <= time_ms) {
-            return Err(PayError::UnprovenKey(
+            return Err(OrderError::UnprovenKey(
                 "the latest verified block is ten minutes behind the local clock".into(),
-            ));
+            )
+            .into());
         }
         let limits_ms = [self.order.limit_ms, self.get_end_ms(), retention_end_ms];
         Ok(PartPlan {
@@ -268,7 +283,7 @@ impl<'a, C: Chain> Run<'a, C> {
     }
 
     /// Returns whether a row is due, and the order's ID has not expired.
-    pub(crate) fn can_send(&self) -> bool {
+    pub fn can_send(&self) -> bool {
         self.has_due_rows() && self.find_passed_end_ms().is_none()
     }
 
@@ -280,9 +295,13 @@ impl<'a, C: Chain> Run<'a, C> {
         (last_second_limit_ms.unwrap_or(end_ms) <= self.get_time_ms()).then_some(end_ms)
     }
 
-    /// Returns the range of the order's only transaction, once that has expired.
+    fn can_prove_expiry(&self) -> bool {
+        self.find_passed_end_ms().is_some() || self.find_passed_range().is_some()
+    }
+
+    /// Returns the range of the only transaction of an order with an ID, once that has expired.
     fn find_passed_range(&self) -> Option<TimeRange> {
-        self.order.signed_range.filter(|range| range.end_ms <= self.get_time_ms())
+        self.order.signed_range.filter(|range| self.order.id.is_some() && range.end_ms <= self.get_time_ms())
     }
 
     /// Returns the latest timestamp of a block that can execute the order's ID.
@@ -291,16 +310,15 @@ impl<'a, C: Chain> Run<'a, C> {
     }
 
     /// Sends the due rows. After a timeout it returns `Ok`, and rows without an outcome remain.
-    pub(crate) async fn execute_rows(&mut self, builder: &mut impl PartBuilder) -> Result<(), PayError> {
+    pub async fn execute_rows(&mut self, builder: &mut impl PartBuilder<C::Error>) -> Result<(), C::Error> {
         while self.has_due_rows() {
-            let result = match self.chain.get_account_settings().timeout {
-                Some(timeout) => match tokio::time::timeout(timeout, self.advance_order(builder)).await {
-                    Ok(result) => result,
-                    // An earlier run's failure is not the result of a row that this run has yet to send.
-                    Err(_) if self.sent_part.is_none() && self.find_due_failure().is_some() => Err(PayError::TimedOut),
-                    Err(_) => Ok(false),
-                },
-                None => self.advance_order(builder).await,
+            let result = match self.chain.limit_step(self.advance_order(builder)).await {
+                Some(result) => result,
+                // An earlier run's failure is not the result of a row that this run has yet to send.
+                None if self.sent_part.is_none() && self.find_due_failure().is_some() => {
+                    Err(OrderError::TimedOut.into())
+                }
+                None => Ok(false),
             };
             let sent_id = self.sent_part.as_ref().map(|part| part.first_id);
             if !result.map_err(|error| error.mark_unresolved(sent_id))? {
@@ -311,7 +329,7 @@ impl<'a, C: Chain> Run<'a, C> {
     }
 
     /// Returns `true` once the order has a further part or has expired, and `false` if `builder` has nothing to send.
-    async fn advance_order(&mut self, builder: &mut impl PartBuilder) -> Result<bool, PayError> {
+    async fn advance_order(&mut self, builder: &mut impl PartBuilder<C::Error>) -> Result<bool, C::Error> {
         let part_count = self.parts.len();
         let mut is_settled = false;
         let mut claim_count = 0;
@@ -322,7 +340,7 @@ impl<'a, C: Chain> Run<'a, C> {
             }
             // One gateway can make that claim falsely, and an honest one can be a block ahead of its receipts.
             if claim_count > self.chain.get_account_settings().gateway_count {
-                return Err(PayError::KeyUsed);
+                return Err(OrderError::KeyUsed.into());
             }
             if let Some(end_ms) = self.find_passed_end_ms() {
                 return Box::pin(self.prove_expiry(end_ms)).await.map(|()| true);
@@ -337,8 +355,9 @@ impl<'a, C: Chain> Run<'a, C> {
             let (submission, row_indices) = match result {
                 Ok(Some(part)) => part,
                 Ok(None) if is_settled => return Ok(false),
-                Err(PayError::DeadlinePassed)
-                    if self.find_passed_end_ms().is_some() || self.find_passed_range().is_some() =>
+                Err(error)
+                    if matches!(error.get_order_error(), Some(OrderError::DeadlinePassed))
+                        && self.can_prove_expiry() =>
                 {
                     continue;
                 }
@@ -367,15 +386,22 @@ impl<'a, C: Chain> Run<'a, C> {
         submission: Submission,
         row_indices: Vec<usize>,
         gateway_index: usize,
-    ) -> Result<KeyStatus, PayError> {
+    ) -> Result<KeyStatus, C::Error> {
         let account = self.chain.get_account_settings();
         let first_id = submission.compute_first_id(&account.chain_id, &account.address);
         let row_count = row_indices.len();
         let keyless_range = match &submission {
-            Submission::Signed { transaction, key: None, .. } => Some(TimeRange::from_body(&transaction.body)),
+            Submission::Signed { transaction, key: None, .. } => {
+                self.order.signed_range.or(Some(TimeRange::from_body(&transaction.body)))
+            }
             _ => None,
         };
-        let earlier_ids = self.sent_part.iter().flat_map(SentPart::iterate_ids).collect();
+        let earlier_ids = self
+            .sent_part
+            .iter()
+            .filter(|_| Guard::UnansweredRows.is_enabled())
+            .flat_map(SentPart::iterate_ids)
+            .collect();
         self.sent_part = Some(SentPart { first_id, row_indices, earlier_ids });
         self.chain.report_progress(|| Progress::Signed { first_id, row_count });
         match self.chain.submit_part(submission, gateway_index).await {
@@ -388,18 +414,18 @@ impl<'a, C: Chain> Run<'a, C> {
                 self.sent_part.take_if(|part| part.earlier_ids.is_empty());
                 match self.read_next_part(true).await? {
                     true => Ok(KeyStatus::Resolved),
-                    false => Err(PayError::KeyUsed),
+                    false => Err(OrderError::KeyUsed.into()),
                 }
             }
             AttemptResult::Refused(id, code) => {
                 self.sent_part.take_if(|part| part.earlier_ids.is_empty());
-                Err(PayError::RefusedByLedger(id, code))
+                Err(OrderError::RefusedByLedger(id, code).into())
             }
             AttemptResult::Forbidden(cause) => {
                 self.sent_part.take_if(|part| part.earlier_ids.is_empty());
-                Err(PayError::Forbidden(cause))
+                Err(OrderError::Forbidden(cause).into())
             }
-            AttemptResult::NotSent(cause) => Err(PayError::NotSent(cause)),
+            AttemptResult::NotSent(cause) => Err(OrderError::NotSent(cause).into()),
             AttemptResult::KeyClaimed if keyless_range.is_none() => Ok(KeyStatus::Claimed),
             AttemptResult::KeyClaimed | AttemptResult::Unanswered => match keyless_range {
                 // No key would refuse a second transaction, so the run ends with this one.
@@ -415,7 +441,7 @@ impl<'a, C: Chain> Run<'a, C> {
     }
 
     /// Finds the receipts of the sent part, whose transaction can execute in `range`, or proves that it has none.
-    async fn resolve_keyless_part(&mut self, range: TimeRange) -> Result<KeyStatus, PayError> {
+    async fn resolve_keyless_part(&mut self, range: TimeRange) -> Result<KeyStatus, C::Error> {
         let SentPart { first_id, row_indices, .. } = self.sent_part.as_ref().expect("the part is sent");
         let (first_id, row_count) = (*first_id, row_indices.len());
         // The caller's builder sends an offline transaction again while it is valid.
@@ -432,7 +458,7 @@ impl<'a, C: Chain> Run<'a, C> {
     }
 
     /// Subtracts the next part if it has executed in `range`, and otherwise fails with the proof that it has not.
-    async fn resolve_signed_part(&mut self, range: TimeRange) -> Result<(), PayError> {
+    async fn resolve_signed_part(&mut self, range: TimeRange) -> Result<(), C::Error> {
         if self.read_next_part(true).await? {
             return Ok(());
         }
@@ -443,12 +469,12 @@ impl<'a, C: Chain> Run<'a, C> {
         if part.is_none() {
             self.sent_part = None;
         }
-        self.apply_part(part.ok_or(PayError::TransactionExpired(scan.get_height()))?);
+        self.apply_part(part.ok_or(OrderError::TransactionExpired(scan.get_height()))?);
         Ok(())
     }
 
     /// Subtracts every part that the ID has, up to its last block at `end_ms`, and marks the other rows as expired.
-    async fn prove_expiry(&mut self, end_ms: u64) -> Result<(), PayError> {
+    async fn prove_expiry(&mut self, end_ms: u64) -> Result<(), C::Error> {
         let account = self.chain.get_account_settings();
         let id = self.order.id.expect("only an ID expires");
         // The receipts of a busy account take long to read, and another gateway can have those of the order.
@@ -457,12 +483,15 @@ impl<'a, C: Chain> Run<'a, C> {
             return Ok(());
         }
         self.check_conflict()?;
-        if !self.order.is_new {
-            account.earlier_orders.check_lifetime(id).map_err(|error| PayError::UnprovenExpiry(error.to_string()))?;
+        if !self.order.is_new && Guard::EarlierLifetime.is_enabled() {
+            account.earlier_orders.check_lifetime(id).map_err(|error| OrderError::UnprovenExpiry(error.to_string()))?;
         }
         let is_split = account.export_time_ms.is_some_and(|export_time_ms| export_time_ms >= id.get_start_ms());
         if is_split && id.is_timed() && !self.order.is_new {
-            return Err(PayError::UnprovenExpiry("the chain from which this one was exported can have paid it".into()));
+            return Err(OrderError::UnprovenExpiry(
+                "the chain from which this one was exported can have paid it".into(),
+            )
+            .into());
         }
         let range = TimeRange { start_ms: id.get_start_ms(), end_ms, is_offline: false };
         let first_sequence = match self.parts.last() {
@@ -488,7 +517,7 @@ impl<'a, C: Chain> Run<'a, C> {
     }
 
     /// Returns the state of each row.
-    pub(crate) fn list_results(&self) -> Vec<RowResult> {
+    pub fn list_results(&self) -> Vec<RowResult> {
         let describe_row = |index| {
             let Some(row) = self.state.get_receipt(index) else { return RowResult::NOT_SENT };
             let crate::FinalReceipt { receipt, height, .. } = &self.parts[row.part_position][row.leg_index];
@@ -511,13 +540,15 @@ impl<'a, C: Chain> Run<'a, C> {
     }
 
     /// Returns the receipts of an indivisible order that has executed, and whether they precede this run's attempts.
-    pub(crate) fn get_executed_part(&self) -> Result<(Part, bool), PayError> {
+    pub fn get_executed_part(&self) -> Result<(Part, bool), C::Error> {
         match (self.list_results()[0], self.state.get_receipt(0)) {
             (RowResult { outcome: Some(RowOutcome::Executed { .. }), is_from_earlier_run, .. }, Some(row)) => {
                 Ok((self.parts[row.part_position].clone(), is_from_earlier_run))
             }
-            (RowResult { outcome: Some(RowOutcome::Expired { height }), .. }, _) => Err(PayError::Expired(height)),
-            _ => Err(PayError::TimedOut),
+            (RowResult { outcome: Some(RowOutcome::Expired { height }), .. }, _) => {
+                Err(OrderError::Expired(height).into())
+            }
+            _ => Err(OrderError::TimedOut.into()),
         }
     }
 }
