@@ -209,21 +209,26 @@ impl ChainState {
         self.receipts.extend((0..).zip(receipts).map(|(index, receipt)| (height, index, receipt)));
     }
 
-    /// Skips a transaction whose ID or key is used.
+    /// Skips an instruction whose key is used, or a transaction without one whose ID is.
     fn execute_transaction(&mut self, Transaction { body, .. }: Transaction) -> Vec<Receipt> {
         let chain_id = self.blocks.get_genesis().compute_chain_id();
         let id = body.compute_id(&chain_id);
-        let mut compound = Leg::try_from(body.action).map_or_else(|it| *it, |leg| Compound::new(None, vec![leg]));
-        let Instruction { key, legs, .. } = compound.instructions.remove(0);
-        if !self.executed_ids.insert(key.map_or(id, |key| TransactionId(key.id.compute_digest(&body.sender).0))) {
+        let compound = Leg::try_from(body.action).map_or_else(|it| *it, |leg| Compound::new(None, vec![leg]));
+        compound.instructions.into_iter().flat_map(|it| self.execute_instruction(id, body.sender, it)).collect()
+    }
+
+    fn execute_instruction(&mut self, id: TransactionId, sender: Address, instruction: Instruction) -> Vec<Receipt> {
+        let chain_id = self.blocks.get_genesis().compute_chain_id();
+        let Instruction { key, legs, .. } = instruction;
+        if !self.executed_ids.insert(key.map_or(id, |key| TransactionId(key.id.compute_digest(&sender).0))) {
             return Vec::new();
         }
         let first_id = key.map_or(id, |key| {
-            let prefix = key.id.compute_receipt_prefix(&chain_id, &body.sender);
+            let prefix = key.id.compute_receipt_prefix(&chain_id, &sender);
             KeyedReceiptId { prefix, deadline_s: key.deadline_s, leg_count: legs.len() as u16, leg_index: 0 }.to_id()
         });
         let execute_leg = |(index, leg): (usize, &Leg)| {
-            self.execute_transfer(first_id.to_receipt_id(index), body.sender, leg.get_transfer()?.clone())
+            self.execute_transfer(first_id.to_receipt_id(index), sender, leg.get_transfer()?.clone())
         };
         legs.iter().enumerate().filter_map(execute_leg).collect()
     }

@@ -2,3 +2,5 @@
 
 mod journal_format;
 mod payer;
+mod seeded_faults;
+mod signing;

@@ -22,5 +22,5 @@ fn npm_package_pays_and_proves_the_result() {
     command.env("XDG_STATE_HOME", workspace.get_path("state")).current_dir(workspace.get_path(""));
     let output = command.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
-    assert_eq!(cluster.fetch_balance(2), "1000021.50");
+    assert_eq!(cluster.fetch_balance(2), "1000022.50");
 }

@@ -1,6 +1,7 @@
 //! `tilbury serve`, as a back end uses it.
 
 mod environment;
+mod fees;
 mod history;
 mod known_issues;
 mod missing_receipts;
