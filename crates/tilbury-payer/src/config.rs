@@ -21,6 +21,9 @@ pub struct PayerConfig {
     pub accepts_high_fee: bool,
     /// The user's confirmation to pay the account price for each permanent key.
     pub accepts_key_price: bool,
+    /// Whether [`crate::Payer::execute_rows`] signs each part once the previous one has a commit certificate, which exists a
+    /// slot before a direct-child proof. It still returns only with a proof under the trusted state's own rule.
+    pub continues_from_commit: bool,
     /// Settings of the requests for proofs.
     pub query: QueryConfig,
     /// Settings of the subscription to the account's receipts.
@@ -34,6 +37,7 @@ impl Default for PayerConfig {
             timeout: None,
             accepts_high_fee: false,
             accepts_key_price: false,
+            continues_from_commit: false,
             query: QueryConfig::default(),
             subscription: SubscriptionConfig::default(),
         }

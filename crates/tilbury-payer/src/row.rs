@@ -27,18 +27,24 @@ pub enum BatchName {
     Refund {
         /// The payment.
         original_id: TransactionId,
-        /// The position among its refunds, starting at 1. It is 1 for a redemption, and 0 for [`Self::for_whole_refund`].
+        /// The position among its refunds, starting at 1. It is 1 for a redemption.
         number: u32,
+    },
+    /// The refund of what remains of a payment. It takes the first number after the successful refunds that no failure has used.
+    RemainingRefund {
+        /// The payment.
+        original_id: TransactionId,
+        /// The number of successful refunds from which the caller has computed the remainder.
+        success_count: u32,
     },
     /// Every run is a new order.
     Unnamed,
 }
 
 impl BatchName {
-    /// Returns the name of a refund of the whole payment `original_id`. Only one can succeed, so it takes the first number
-    /// that no failed refund has used.
-    pub fn for_whole_refund(original_id: TransactionId) -> Self {
-        Self::Refund { original_id, number: 0 }
+    /// Returns whether the batch has the name of a payment's refunds.
+    pub(crate) fn is_refund(&self) -> bool {
+        matches!(self, Self::Refund { .. } | Self::RemainingRefund { .. })
     }
 
     /// Returns the text from which the batch's idempotency keys are derived.
@@ -46,7 +52,9 @@ impl BatchName {
         match self {
             Self::Explicit(name) | Self::Request(name) => Some(name.clone()),
             Self::Deposit(reference) => Some(format_deposit_name(reference)),
-            Self::Refund { original_id, .. } => Some(format_refund_name(original_id)),
+            Self::Refund { original_id, .. } | Self::RemainingRefund { original_id, .. } => {
+                Some(format_refund_name(original_id))
+            }
             Self::Unnamed => None,
         }
     }
@@ -94,7 +102,7 @@ pub(crate) fn append_refund_records<'a>(account: Address, name: &BatchName, rows
         Some(Row { line_number: *line_number, leg: Leg::Transfer(record) })
     };
     let records = Vec::from_iter(rows.iter().filter_map(build_record));
-    match records.is_empty() || matches!(name, BatchName::Refund { .. }) {
+    match records.is_empty() || name.is_refund() {
         true => rows.into(),
         false => [rows, &records].concat().into(),
     }

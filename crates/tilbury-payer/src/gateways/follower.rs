@@ -4,13 +4,14 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tilbury_api::ReceiptStream;
+use tilbury_api::{FinalityMode, ReceiptStream};
 use tilbury_client::{ClientError, EventKind, QueryClient, Subscription, SubscriptionConfig};
 use tilbury_light::{LightClient, VerifiedAccount};
 use tilbury_orders::{Audit, FinalReceipt};
 use tilbury_types::ProtocolRules;
 
 use super::Payer;
+use crate::config::PayerConfig;
 use crate::funds::Fees;
 
 /// Time in which a gateway that withholds a receipt is noticed.
@@ -22,20 +23,33 @@ impl Payer {
     /// Passes the account's outgoing receipts from `next_sequence` on to the tracker.
     pub(super) async fn follow_receipts(&self, next_sequence: u64) -> ClientError {
         let stream = ReceiptStream::Outgoing { address: self.get_account() };
+        let PayerConfig { continues_from_commit, subscription, .. } = self.0.config;
         let config = SubscriptionConfig {
+            finality: if continues_from_commit { FinalityMode::Commit } else { subscription.finality },
             audit_interval: Some(AUDIT_INTERVAL),
             has_standing_connection: true,
             skips_gaps: true,
             // An order whose receipt is in a gap finds it by its key.
             refills_gaps: true,
-            ..self.0.config.subscription
+            ..subscription
         };
         let mut subscription =
             Subscription::new(self.0.pool.clone(), self.get_light_client(), stream, next_sequence, config);
         let mut failed_indices = HashSet::new();
         loop {
             let event = subscription.receive_event().await;
-            let event = match self.merge_light_client(subscription.get_light_client()).and(event) {
+            // The trusted state must not advance by a rule that its owner has not chosen.
+            let result = match continues_from_commit {
+                true => self
+                    .0
+                    .view
+                    .write()
+                    .light_client
+                    .cross_check(subscription.get_light_client())
+                    .map_err(ClientError::Unusable),
+                false => self.merge_light_client(subscription.get_light_client()),
+            };
+            let event = match result.and(event) {
                 Ok(event) => event,
                 Err(error) => return error,
             };

@@ -114,6 +114,20 @@ impl Payer {
         Ok(receipt.filter(|it| it.height == height && !it.receipt.code.is_refusal()))
     }
 
+    /// Waits until the block of `receipt`, which can have only a commit certificate, is final under the trusted state's rule.
+    pub(crate) async fn confirm_block(&self, receipt: &FinalReceipt) -> Result<(), PayError> {
+        let height = receipt.height;
+        let query = |mut client: QueryClient| async move { (client.fetch_finality_proof(height).await, client) };
+        let final_hash = self.run_order_query(query).await?.get_proven_header().compute_hash();
+        match final_hash == receipt.block_hash {
+            true => Ok(()),
+            false => {
+                Err(OrderError::NotSent(format!("two blocks are final at height {height}, so the chain has forked"))
+                    .into())
+            }
+        }
+    }
+
     /// Returns the receipt `id` of any sender. `None` is every gateway's claim about the blocks that were final at the call.
     ///
     /// # Errors

@@ -110,7 +110,7 @@ impl<'a> Batch<'a> {
         });
         let mut orders = vec![BatchOrder { id, legs: Vec::new(), row_indices: Vec::new(), refund: None }];
         let mut refund_lines = HashMap::new();
-        let has_refund_rows = !matches!(name, BatchName::Refund { .. });
+        let has_refund_rows = !name.is_refund();
         for (index, &Row { line_number, ref leg }) in rows.iter().enumerate() {
             check_leg(line_number, leg)?;
             if matches!(leg, Leg::Hold(_) | Leg::Capture(_) | Leg::Release { .. } | Leg::PayInvoice { .. }) {
@@ -130,11 +130,18 @@ impl<'a> Batch<'a> {
             let id = Some(refund.derive_id());
             orders.push(BatchOrder { id, legs: vec![leg.clone()], row_indices: vec![index], refund: Some(refund) });
         }
-        if let BatchName::Refund { original_id, number } = *name {
+        if let BatchName::Refund { original_id, .. } | BatchName::RemainingRefund { original_id, .. } = *name {
             let [row] = rows else { return Err(PayError::Refused("a refund has one row".into())) };
-            let mut refund = Refund { original_id, part_index: number.saturating_sub(1), line_number: row.line_number };
-            if number == 0 || row.leg.get_transfer().is_none() {
-                refund.skip_failures(payer).await?;
+            let mut refund = Refund { original_id, part_index: 0, line_number: row.line_number };
+            match *name {
+                BatchName::RemainingRefund { success_count, .. } => {
+                    refund.skip_earlier_refunds(payer, success_count).await?
+                }
+                BatchName::Refund { number, .. } if row.leg.get_transfer().is_some() => {
+                    refund.part_index = number.saturating_sub(1)
+                }
+                // A redemption burns the whole payment.
+                _ => refund.skip_earlier_refunds(payer, 0).await?,
             }
             orders[0].refund = Some(refund);
         }
@@ -430,7 +437,15 @@ impl Payer {
         batch.generate_id();
         let mut runs = batch.start_runs();
         let result = batch.send_rows(&mut runs).await;
-        batch.build_report(&runs, result)
+        let mut report = batch.build_report(&runs, result);
+        let last_receipt = runs.iter().flat_map(Run::get_parts).map(|part| &part[0]).max_by_key(|it| it.height);
+        if let Some(receipt) = last_receipt.filter(|_| self.0.config.continues_from_commit)
+            && let Err(error) = self.confirm_block(receipt).await
+        {
+            report.results.iter_mut().for_each(|result| result.outcome = None);
+            report.error = Some(error.mark_unresolved(Some(receipt.receipt.id)));
+        }
+        report
     }
 
     /// Returns the state in which [`Self::execute_rows`] would find each of `rows`, and signs nothing.

@@ -44,18 +44,22 @@ impl Refund {
         PayError::InvalidRefund { line_number: self.line_number, original_id: self.original_id, problem }
     }
 
-    /// Moves a redemption or a whole refund past those that have failed. It has no number, and only one can succeed.
-    pub(super) async fn skip_failures(&mut self, payer: &Payer) -> Result<(), PayError> {
+    /// Moves a refund without a number past `success_count` successful ones, and past every failure before or after them.
+    /// If a gateway hides a later part, the ledger refuses its key.
+    pub(super) async fn skip_earlier_refunds(&mut self, payer: &Payer, mut success_count: u32) -> Result<(), PayError> {
         let id = self.derive_id();
-        let is_failure = |code| ![ResultCode::SUCCESS, ResultCode::CANCELLED].contains(&code);
-        while payer
-            .find_part(&id.derive_key_id(self.part_index), false)
-            .await?
-            .is_some_and(|it| is_failure(it[0].receipt.code))
-        {
+        loop {
+            let part = payer.find_part(&id.derive_key_id(self.part_index), success_count > 0).await?;
+            match part.map(|part| part[0].receipt.code) {
+                None if success_count > 0 => {
+                    return Err(self.describe_problem(RefundProblem::MissingNumber(self.part_index + 1)));
+                }
+                Some(ResultCode::SUCCESS) if success_count > 0 => success_count -= 1,
+                None | Some(ResultCode::SUCCESS | ResultCode::CANCELLED) => return Ok(()),
+                Some(_) => {}
+            }
             self.part_index += 1;
         }
-        Ok(())
     }
 
     /// Returns the receipts of the refunds with lower numbers.

@@ -122,10 +122,7 @@ fn refund_sale(arguments: &SenderArguments, path: &Path, sequence: u64, output: 
         let reference = Reference::Refund(id);
         let refund = Transfer { recipient, lane: Lane(0), asset: transfer.asset, amount: *remainder, reference };
         // `transfer --refund` has the same names, so the two commands cannot both return an amount.
-        let name = match refund_count {
-            0 => BatchName::for_whole_refund(id),
-            count => BatchName::Refund { original_id: id, number: count + 1 },
-        };
+        let name = BatchName::RemainingRefund { original_id: id, success_count: *refund_count };
         sender.complete_actions(name, &[Leg::Transfer(refund).into()])?;
     }
     // An unsigned file has not paid anything yet.

@@ -174,6 +174,18 @@ fn dry_run_lists_only_the_rows_that_a_run_would_pay() {
 }
 
 #[test]
+fn file_with_several_parts_is_paid_once_from_commit_certificates() {
+    let sender = Sender::create();
+    let row_count = tilbury_types::MAX_LEG_COUNT + 16;
+    sender.write_payroll("payroll.csv", &vec![("0.01", ""); row_count]);
+    for paid_earlier_count in [0, row_count] {
+        let report = sender.run_transfer("--file payroll.csv --batch january");
+        assert_eq!([&report["paid_count"], &report["paid_earlier_count"]], [row_count, paid_earlier_count]);
+    }
+    assert_eq!(sender.fetch_balance(), "164.00");
+}
+
+#[test]
 fn script_without_an_id_is_refused_and_a_new_order_prints_one_for_its_retry() {
     let sender = Sender::create();
     sender.write_payroll("payroll.csv", &[("1.00", "a")]);

@@ -203,3 +203,30 @@ fn sale_that_another_command_has_refunded_is_not_delivered() {
 fn refund_of_a_partly_refunded_sale_returns_the_remainder() {
     check_sale_refund(&refund_recorded_sale(30));
 }
+
+#[test]
+fn refund_of_a_sale_returns_the_remainder_after_a_failed_refund_in_either_position() {
+    for failed_number in [1, 2] {
+        let (sender, terminal) = start_till();
+        drop(terminal);
+        let id = pay_sale(&sender, 100)["id"].take();
+        let to_customer = format!("--key recipient.key --to {}", sender.address);
+        // The merchant has 10 at the failure.
+        let send_failing_refund = |refund: &str, swept_amount: u32| {
+            sender.run_transfer(&format!("{to_customer} --amount {swept_amount}"));
+            sender.assert_refused(&format!("{refund} --skip-balance-check"), "failed with insufficient_funds");
+            sender.run_transfer(&format!("--to TO --amount {} --lane 1", 500 + swept_amount));
+        };
+        for number in [1, 2] {
+            let refund =
+                format!("{to_customer} --amount 50 --refund {} --refund-number {number}", id.as_str().unwrap());
+            match number == failed_number {
+                true => send_failing_refund(&refund, 140 - 50 * number),
+                false => drop(sender.run_transfer(&refund)),
+            }
+        }
+        sender.workspace.run_command(&format_terminal(&sender, "--until-sequence 1"));
+        sender.workspace.run_command(&format_terminal(&sender, "--until-current"));
+        check_sale_refund(&sender);
+    }
+}

@@ -34,6 +34,7 @@ A file has a header with the columns recipient and amount, and optionally asset,
 partner_address and refund per row. After a crash or a timeout, run it again with the same --batch: no row is paid twice.
 
 Exit codes: 0 every row is paid; 1 refused, and this run has nothing in flight; 3 a row has failed or expired; 4 a row may be paid.")]
+#[command(mut_args = shorten_help)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     sender: SenderArguments,
@@ -101,6 +102,32 @@ pub(crate) struct Arguments {
     layout: FileArguments,
 }
 
+/// The options that `-h` lists beside the global ones. `--help` lists all.
+const MAIN_OPTIONS: [&str; 17] = [
+    "genesis",
+    "gateway",
+    "key",
+    "account",
+    "batch",
+    "new-order",
+    "deadline",
+    "asset",
+    "dry-run",
+    "unsigned",
+    "to",
+    "amount",
+    "reference",
+    "refund",
+    "request",
+    "file",
+    "total",
+];
+
+fn shorten_help(argument: clap::Arg) -> clap::Arg {
+    let is_main_option = argument.get_long().is_some_and(|name| MAIN_OPTIONS.contains(&name));
+    argument.hide_short_help(!is_main_option)
+}
+
 fn create_separator_parser() -> impl TypedValueParser<Value = DecimalSeparator> {
     PossibleValuesParser::new(["point", "comma"])
         .map(|name| if name == "point" { DecimalSeparator::Point } else { DecimalSeparator::Comma })
@@ -140,6 +167,9 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         None => (None, sender.parse_input(|_, assets| arguments.read_rows(assets, output))?),
     };
     let rows = Vec::from_iter(payments.iter().map(Row::from));
+    // Only a file with several parts waits for one before it sends the next.
+    config.continues_from_commit =
+        arguments.finality == FinalityMode::DirectChild && rows.len() > tilbury_types::MAX_LEG_COUNT;
     let batch_name = match (request_name, arguments.refund) {
         (Some(name), _) => name,
         (None, Some(original_id)) => BatchName::Refund { original_id, number: arguments.refund_number.get() },
