@@ -15,10 +15,8 @@ Every order has an ID, and the ledger refuses its repetition. A payer stores not
 | a UUIDv7 | for ten minutes from its own time | for that time | none |
 | any other text | at any time | for ever | the account price |
 
-`engine.rs` has the one loop. It reads the receipts of parts 0, 1, 2 and so on, subtracts them, and signs the first part without one. A gateway that hides a part causes a
-refused transaction, and never a second payment. Payments, files, refunds, holds, exchanges and signed files differ only in their `PartBuilder`. `tilbury-orders` has the rules without
-I/O: keys, deadlines, the subtraction and the changeover. The npm package gets its keys and the changeover from that crate through WebAssembly, and keeps its own short loop for
-single payments.
+`tilbury-orders/src/engine.rs` has the one loop. It reads the receipts of parts 0, 1, 2 and so on, subtracts them, and signs the first part without one. A gateway that hides a part causes a
+refused transaction, and never a second payment. Payments, files, refunds, holds, exchanges and signed files differ only in their `PartBuilder`. [The npm package](npm-on-the-engine.md) runs the same loop.
 
 The sources of the payer, without its model, shrank from 10,842 to 6,574 lines, `tilbury-orders` included.
 
@@ -37,12 +35,9 @@ With four assets, each has a quota of 75 million, 90 million with short keys, an
 - A named payment costs 0.11 USD instead of 0.01 with the default prices. A file pays the price once per 16,384 rows.
 - `expired` reads all of the account's receipts of the ten minutes: 750,000 at 1,250/s.
 - Payments under two IDs are no longer compared. The old comparison could not see another machine's transaction in flight, so it was never a guarantee.
-- A file's part is signed only after the previous one is final. The old payer continued from a commit certificate.
 - A payer no longer notices that its earlier results came from an abandoned fork, because it has none. A rerun pays what the continuing chain lacks.
-- A paid name that is retried after its deadline, at gateways that miss its key, gets `deadline_passed` or `quote_expired`. Release 0.5.0 searched the account's receipts, and reported it as paid.
-  A placed hold that is retried after its expiry at such gateways gets `invalid_expiry`. None of these errors proves that the order is unpaid. The tests were changed to match: `check_expiry` accepts
-  those errors, and the test of the hold has an honest second gateway.
-- The command needs 11.6 s for 100,000 rows, where 0.4.0 needed 6.8 s on other cores ([payer-interfaces.md](payer-interfaces.md)).
+- A paid name that is retried after its deadline, at gateways that miss its key, is `unknown`. Release 0.5.0 searched the account's receipts, and reported it as paid.
+- A file's refund row costs a second fee ([upgrade-double-payments.md](upgrade-double-payments.md)).
 
 ## The changeover
 
@@ -58,8 +53,7 @@ The first version of the command had two faults, which a test with release 0.5.0
   receipt, and `--accept-unsent-batches` is the way out for one that never had a file. Refusing every batch with unpaid rows lost, because journals keep that mark for holds and failed orders too.
   The journal's modification time lost as a bound, because every run and every copy changes it. `outdated_file` and `earlier_order` no longer say that the order cannot be paid.
 
-One double payment remains: `known_issue_timed_id_outlasts_its_earlier_key`. Reading the journal in every run would not cover another machine or npm, and refusing every UUIDv7 before the changeover would stop all
-payments of the current release on version 5.
+That check of signed files was later replaced by a revocation on the ledger, and a UUIDv7 got a proof before the changeover: [upgrade-double-payments.md](upgrade-double-payments.md).
 
 The genesis hash of a chain that starts with version 6 has its own suffix, so a payer knows offline that such a chain needs none of this.
 
@@ -82,12 +76,15 @@ The genesis hash of a chain that starts with version 6 has its own suffix, so a 
 
 ## The model
 
-`tilbury-payer/src/model` runs the real engine and changeover on the real ledger, with 300 seeds in CI. Stateless runs on several machines are interleaved and killed at every request.
+`tilbury-payer/src/model` runs the real engine and changeover on the real ledger, with 600 seeds in CI. Stateless runs on several machines are interleaved and killed at every request.
 Gateways lose answers, lag, hide and prune receipts, and claim falsely that a key is used. Clocks are wrong, files are sorted, edited and cancelled, a payer of 0.5.0 precedes the
 changeover, and the chain is exported. No row may be paid twice, and no reported outcome may differ from the ledger's. With the changeover skipped, the model finds both faults.
 
-It does not cover the code between the engine and the gateways (`gateways/`), or the builders of refunds, holds, exchanges and signed files. Those have only tests on real clusters. Nor does it compare `not_sent` with the ledger. So it missed that a smaller second attempt made the other
-rows of the first look unsent, which `row_of_an_unanswered_attempt_is_unknown_after_a_smaller_attempt` now covers.
+It first did not compare `not_sent` with the network, and so missed that a smaller second attempt made the other rows of the first look unsent. It does now. Each of nine guards of the engine is
+disabled in turn, and the first failing seeds are 1 to 402. The guard of final failures survived at first: the mutation also made the run report its own failure as retryable, which is true then.
+
+`tests/payer/seeded_faults.rs` runs whole payers, with `gateways/` and the row builder, against mock gateways in virtual time. Its chain is a mock that executes each key once, and has only transfers. So the
+builders of refunds, holds, exchanges and signed files still have only tests on real clusters.
 
 Two concurrent runs of one ID can both report `is_from_earlier_run: false`, although it pays once.
 
@@ -98,7 +95,7 @@ The old model tested the journal and the comparisons, and went with them. Paths 
 | removed | what covers the accident now |
 |---|---|
 | payer `model/mod.rs`, `orders.rs` and `reruns.rs`: crashes, races, cancellations, final failures, expiry, exports and earlier releases | `no_row_is_paid_twice_and_every_report_is_true`; `model/cases.rs`; `service::order_table`; `crashes` |
-| payer `disabling_any_guard_causes_a_violation` | `model_finds_both_faults_of_a_payer_that_skips_the_changeover`. It is weaker: only that guard is disabled. |
+| payer `disabling_any_guard_causes_a_violation` | A test of the same name, with the guards of the new engine. |
 | all tests that a payment under another name, or a renamed file under a new one, is refused | Nothing, because two IDs are two orders: `known_issue_other_name_is_invisible`. A script without an ID is refused: `script_without_an_id_is_refused_and_a_new_order_prints_one_for_its_retry`. One comparison remains: `failed_row_that_was_paid_by_hand_is_retried_only_with_a_confirmation`. |
 | payer `model/forks.rs`, `journal_of_an_abandoned_fork_stops_the_run_until_it_is_renamed` | Nothing, because no result is stored. `frozen_payer_reports_no_row_as_paid` covers a conflict during a run. |
 | payer `migrations/tests.rs`, `released_journal_opens_with_every_attempt_and_becomes_one_file` | `journal_of_each_format_names_its_batch_and_no_other`; `operations/released_clients.rs` |
@@ -108,7 +105,7 @@ The old model tested the journal and the comparisons, and went with them. Paths 
 | the cancellations of a file by its path | A path is no name: `cancellation_revokes_the_refund_rows_of_a_file_that_it_is_hidden_from` |
 | `service/missing_receipts.rs`: three tests with keys that lapse; npm's test of a lapsed key | the three tests that replace them there; `an order is paid once under any deadline, although its look-up is denied` |
 | `deposit_in_the_journal_of_a_former_issuer_is_refused_after_an_export` | `deposit_of_a_former_issuer_needs_a_confirmation_after_an_export` |
-| payer `model/timing.rs`, `options.rs`, and the cases of deposits, refund rows and joined files | Partly: `paying_once/funds.rs`, `keys.rs` and `reruns.rs`, and `payer_links`. A slow signer and a fee that rises during a run have no test. |
+| payer `model/timing.rs`, `options.rs`, and the cases of deposits, refund rows and joined files | Partly: `paying_once/funds.rs`, `keys.rs` and `reruns.rs`, and `payer_links`. `tests/payer/signing.rs` has a slow signer, and `service/fees.rs` a rising fee. |
 
 | removed known issue | passing test |
 |---|---|
