@@ -12,34 +12,14 @@ use tilbury_types::{
 };
 
 use crate::AccountControls;
+use crate::allocations_format::{
+    ALLOCATIONS_FORMAT_VERSION, AllocationsError, CARRIED_FORMAT_VERSION, KEYED_FORMAT_VERSION,
+};
 use crate::governance::KeyQuotas;
 use crate::holdings::HoldingRecord;
 use crate::state::key_table::CarriedKeys;
 
-const ALLOCATIONS_FORMAT_VERSION: u16 = 1;
-const CARRIED_FORMAT_VERSION: u16 = 2;
-const KEYED_FORMAT_VERSION: u16 = 3;
 const BUFFER_SIZE: usize = 1 << 16;
-
-/// An allocations file cannot be read.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum AllocationsError {
-    /// The file has another format version.
-    #[error("allocations file has format version {0}, expected {ALLOCATIONS_FORMAT_VERSION} to {KEYED_FORMAT_VERSION}")]
-    FormatVersion(u16),
-    /// Reading failed, or the file is truncated.
-    #[error("allocations file is truncated or unreadable: {0}")]
-    Read(String),
-    /// The file continues after its last allocation.
-    #[error("allocations file has bytes after its last allocation")]
-    TrailingBytes,
-}
-
-impl From<io::Error> for AllocationsError {
-    fn from(error: io::Error) -> Self {
-        Self::Read(error.to_string())
-    }
-}
 
 /// What a chain that starts from an exported state keeps besides balances.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

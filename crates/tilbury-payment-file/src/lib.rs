@@ -16,6 +16,8 @@ mod hidden_rows;
 mod holder_file;
 mod notation;
 mod number_format;
+mod options;
+mod payments;
 mod row_parser;
 mod sections;
 mod stream;
@@ -26,7 +28,6 @@ mod unused_columns;
 mod workbook;
 mod workbook_xml;
 
-use std::borrow::Cow;
 use std::io::Read;
 
 pub use amount::{AmountCellError, DecimalSeparator, parse_typed_amount};
@@ -34,49 +35,14 @@ pub use column::Column;
 pub use confirmation::{SkipCause, UnconfirmedFile, Uninterpreted};
 pub use error::{MAX_FILE_SIZE, MAX_ROW_COUNT, PaymentFileError, RowProblem, RowProblems};
 pub use holder_file::{HolderFileError, read_holder_file, read_holders_without_columns};
+pub use options::{Layout, ReadOptions};
+pub use payments::{PaymentFile, PaymentRow};
 use row_parser::parse_rows;
+use sections::normalize_line_ends;
 pub use stream::stream_payment_file;
 use table::Table;
-use tilbury_types::{AssetId, AssetRecord, Transfer};
+use tilbury_types::AssetRecord;
 use unused_columns::check_unused_columns;
-
-/// How to read the cells that a file leaves open.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ReadOptions {
-    /// The asset of rows without an asset cell.
-    pub default_asset: Option<AssetId>,
-    /// The decimal separator of all amounts. By default, the file's unambiguous amounts determine it.
-    pub decimal_separator: Option<DecimalSeparator>,
-}
-
-/// Where the payments are in a file whose sheets or columns have other than the default names.
-#[derive(Clone, Debug, Default)]
-pub struct Layout {
-    /// The sheet to read, if several have content.
-    pub sheet_name: Option<String>,
-    /// The header cells of columns, in place of their default names.
-    pub column_names: Vec<(Column, String)>,
-    /// The header cells of columns that change no payment.
-    pub ignored_names: Vec<String>,
-}
-
-/// One payment of a file.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PaymentRow {
-    /// The line on which the row starts, counted from 1.
-    pub line_number: u64,
-    /// The payment.
-    pub transfer: Transfer,
-}
-
-/// The content of a valid payment file.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PaymentFile {
-    /// The payments, in file order.
-    pub rows: Vec<PaymentRow>,
-    /// The names of the columns that were ignored.
-    pub ignored_columns: Vec<String>,
-}
 
 /// Reads the payments in `input`, which is a CSV file without titles, footers or unknown columns, in `assets`.
 ///
@@ -125,10 +91,6 @@ pub fn read_unconfirmed_file(
     let ignored_columns = table.iterate_unused_columns().map(|(_, name)| name.to_owned());
     let ignored_columns = ignored_columns.filter(|name| !name.is_empty()).collect();
     Ok(UnconfirmedFile { file: PaymentFile { rows, ignored_columns }, uninterpreted })
-}
-
-fn normalize_line_ends(text: &str) -> Cow<'_, str> {
-    if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n").into() } else { text.into() }
 }
 
 fn read_bytes(input: impl Read) -> Result<Vec<u8>, PaymentFileError> {

@@ -1,11 +1,12 @@
 //! Divides a text file of any size into sections of whole rows.
 
+use std::borrow::Cow;
 use std::io::Read;
 
 use encoding_rs::{Decoder, UTF_8};
 
 use crate::table::create_reader;
-use crate::{MAX_FILE_SIZE, PaymentFileError, normalize_line_ends};
+use crate::{MAX_FILE_SIZE, PaymentFileError};
 
 /// Consecutive rows, whose lines end with `\n`.
 pub(super) struct Section {
@@ -88,4 +89,8 @@ impl<R: Read> SectionReader<R> {
         self.read_text()?;
         Ok((size > 0).then_some(section))
     }
+}
+
+pub(super) fn normalize_line_ends(text: &str) -> Cow<'_, str> {
+    if text.contains('\r') { text.replace("\r\n", "\n").replace('\r', "\n").into() } else { text.into() }
 }

@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use tilbury_api::{ReceiptPage, ReceiptStream, RetentionScope, StreamRange, paths};
 use tilbury_types::Height;
 
+use super::format_stream;
 use super::{Gateway, limit_response_time};
 use crate::GatewayError;
-use crate::query::format_stream;
 
 /// Number of requests that sample the backends. Round-robin reaches that many; a random choice misses one of four
 /// backends with a probability of 0.01%.

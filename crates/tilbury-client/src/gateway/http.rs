@@ -27,11 +27,11 @@ use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 
 use super::backends::PrunedPositions;
 use super::commit_feed::CommitFeed;
+use super::format_receipts_path;
 use super::link::{Link, LinkConfig};
 use super::remote_clock::RemoteClock;
 use super::throttle::Throttle;
 use crate::GatewayError;
-use crate::query::format_receipts_path;
 use crate::timeouts::RESPONSE_TIMEOUT;
 
 const MAX_REDIRECT_COUNT: usize = 10;

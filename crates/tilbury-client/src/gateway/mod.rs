@@ -1,6 +1,7 @@
 //! Access to gateways, and the choice between them. Nothing that this module returns is verified.
 
 mod backends;
+mod backoff;
 mod commit_feed;
 #[cfg(feature = "simulated-delay")]
 mod delay;
@@ -13,6 +14,7 @@ mod link;
 pub(crate) mod memory;
 mod name_cache;
 mod pool;
+mod receipt_paths;
 mod remote_clock;
 mod resolver;
 mod selector;
@@ -24,6 +26,7 @@ mod witnesses;
 
 pub(crate) use backends::Retained;
 pub use backends::{CONCURRENT_SAMPLE_COUNT, SAMPLE_COUNT};
+pub use backoff::create_backoff;
 pub(crate) use commit_feed::CommitFeed;
 pub(crate) use domains::DomainOverlap;
 pub use fan_out::GatewayAnswers;
@@ -31,9 +34,10 @@ pub use http::{Gateway, limit_response_time};
 pub(crate) use http::{SocketLimits, WebSocket, encode_submission};
 pub use http_client::create_http_client_builder;
 pub use pool::GatewayPool;
+pub use receipt_paths::format_receipts_path;
+pub(crate) use receipt_paths::format_stream;
 pub use resolver::ProbingResolver;
 pub(crate) use selector::GatewaySelector;
-pub use selector::create_backoff;
 pub(crate) use silence::limit_silence;
 pub use staleness::check_age;
 pub(crate) use staleness::is_ahead;

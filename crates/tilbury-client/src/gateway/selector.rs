@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
+use backon::ExponentialBackoff;
 use tokio::time::{Instant, sleep_until};
 
+use super::backoff::create_backoff;
 use super::http::Gateway;
 use super::pool::GatewayPool;
 use crate::GatewayError;
@@ -13,13 +14,6 @@ use crate::timeouts::{MAX_IDLE_ROUND_DELAY, MAX_ROUND_DELAY, MIN_ATTEMPT_INTERVA
 
 /// Maximum number of doublings of a timeout.
 const MAX_DOUBLING_COUNT: usize = 3;
-
-/// Returns an endless sequence of delays that double from `min_delay` to `max_delay`. Each is multiplied by a random
-/// factor from 1 to 2, which spreads the requests of many clients.
-pub fn create_backoff(min_delay: Duration, max_delay: Duration) -> ExponentialBackoff {
-    let builder = ExponentialBuilder::new().with_min_delay(min_delay).with_max_delay(max_delay);
-    builder.with_jitter().without_max_times().build()
-}
 
 /// Rotates through the gateways of a pool. Each gateway gets one immediate attempt before any delay applies.
 pub(crate) struct GatewaySelector {

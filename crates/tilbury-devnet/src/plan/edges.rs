@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterPlan, NodePlan, Plan, ProcessName};
+use super::{ClusterPlan, NodePlan, ProcessName};
 
 /// An edge listens for clients and for requests of its metrics.
 pub(super) const PORTS_PER_EDGE: usize = 2;
@@ -60,32 +60,5 @@ impl ClusterPlan {
     /// Returns whether a node or an edge runs on `host`.
     pub(crate) fn has_host(&self, host: &str) -> bool {
         self.nodes.iter().any(|node| node.host == host) || self.edges.iter().any(|edge| edge.host == host)
-    }
-}
-
-impl Plan {
-    /// Returns the indices of the servers in the order in which the fleet's terminal `terminal_index` tries them.
-    ///
-    /// Client hosts and servers are both assigned in turn, which alone could give all terminals of a host one server, and
-    /// exhaust its ephemeral ports. So the assignment of servers shifts by one with each round of the hosts.
-    pub(crate) fn rank_terminal_servers(&self, terminal_index: usize) -> Vec<usize> {
-        let (regions, region_count) = (&self.cluster.regions, self.cluster.regions.get_count());
-        let round_length = region_count * self.client_hosts.len().max(1);
-        let client_index = terminal_index % round_length + terminal_index / round_length * region_count;
-        regions.rank_gateways(client_index, self.cluster.get_server_count())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use crate::plan::build_test_plan;
-
-    #[test]
-    fn each_client_host_spreads_its_terminals_over_all_edges() {
-        let mut plan = build_test_plan(&["--edges", "4"]);
-        plan.client_hosts = vec!["a".into(), "b".into()];
-        let mut connection_counts = [[0; 4]; 2];
-        (0..80).for_each(|index| connection_counts[index % 2][plan.rank_terminal_servers(index)[0]] += 1);
-        assert_eq!(connection_counts, [[10; 4]; 2]);
     }
 }

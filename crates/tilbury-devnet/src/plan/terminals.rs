@@ -101,6 +101,17 @@ impl Plan {
         }
         servers
     }
+
+    /// Returns the indices of the servers in the order in which the fleet's terminal `terminal_index` tries them.
+    ///
+    /// Client hosts and servers are both assigned in turn, which alone could give all terminals of a host one server, and
+    /// exhaust its ephemeral ports. So the assignment of servers shifts by one with each round of the hosts.
+    pub(crate) fn rank_terminal_servers(&self, terminal_index: usize) -> Vec<usize> {
+        let (regions, region_count) = (&self.cluster.regions, self.cluster.regions.get_count());
+        let round_length = region_count * self.client_hosts.len().max(1);
+        let client_index = terminal_index % round_length + terminal_index / round_length * region_count;
+        regions.rank_gateways(client_index, self.cluster.get_server_count())
+    }
 }
 
 #[cfg(test)]
@@ -115,5 +126,14 @@ mod tests {
             |arguments| [0, 1, 2, 3, 42].map(|account| build_test_plan(arguments).get_recipient_group(account));
         assert_eq!(list_groups(&[]), [Bridge, TerminalProcess, TerminalProcess, Other, LargestPayee]);
         assert_eq!(list_groups(&["--largest-payee-process"]), [Bridge, LargestPayee, TerminalProcess, Other, Other]);
+    }
+
+    #[test]
+    fn each_client_host_spreads_its_terminals_over_all_edges() {
+        let mut plan = build_test_plan(&["--edges", "4"]);
+        plan.client_hosts = vec!["a".into(), "b".into()];
+        let mut connection_counts = [[0; 4]; 2];
+        (0..80).for_each(|index| connection_counts[index % 2][plan.rank_terminal_servers(index)[0]] += 1);
+        assert_eq!(connection_counts, [[10; 4]; 2]);
     }
 }

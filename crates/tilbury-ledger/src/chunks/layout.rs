@@ -11,7 +11,7 @@ use crate::SnapshotError;
 use crate::account::Account;
 use crate::state::accounts::AccountStore;
 use crate::state::entry_set::EntryList;
-use crate::state::snapshot::read_state;
+use crate::state::snapshot_reader::read_state;
 use crate::state::snapshot_sections::{ListDigest, MAX_LEAF_SIZE, SectionReader, StoredLeaf};
 use crate::state::tree::{Tree, TreeDigest};
 

@@ -17,7 +17,7 @@ use crate::parallel::map_tasks;
 use crate::state::State;
 use crate::state::accounts::AccountStore;
 use crate::state::entry_set::EntryList;
-use crate::state::snapshot::read_state;
+use crate::state::snapshot_reader::read_state;
 use crate::state::snapshot_sections::{ListDigest, SectionReader, StoredLeaf, check_section};
 use crate::state::tree::{Tree, TreeDigest};
 

@@ -4,7 +4,6 @@ use tilbury_types::state::MAX_ASSET_COUNT;
 use tilbury_types::{Address, AssetId, HoldingKey, HoldingValue};
 
 use super::Holdings;
-use crate::FinalizedState;
 
 /// A bit for each asset.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,13 +35,5 @@ impl Holdings {
 
     pub(crate) fn set_admission(&mut self, asset: AssetId, holder: Address, is_admitted: bool) {
         self.set_value(HoldingKey::Admission(asset, holder), is_admitted.then_some(HoldingValue::Flag));
-    }
-}
-
-impl FinalizedState {
-    /// Returns the restricted assets that `address` cannot use after the finalized block.
-    pub fn list_unadmitted_assets(&self, address: &Address) -> Vec<AssetId> {
-        let assets = (0..).map(AssetId).take(self.get_governance().assets.len());
-        assets.filter(|asset| !self.state.governance.is_admitted(address, *asset)).collect()
     }
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::StatePath;
 use tilbury_types::{
-    AccountRecord, Address, Amount, BatchEntry, BlsPublicKey, Endpoint, FinalityProof, FinalizedTip, GovernancePath,
-    GovernanceState, Header, Height, HoldingKey, HoldingPath, LagState, Operation, STAKING_ASSET, ValidatorSet,
+    AccountRecord, Address, Amount, AssetId, BatchEntry, BlsPublicKey, Endpoint, FinalityProof, FinalizedTip,
+    GovernancePath, GovernanceState, Header, Height, HoldingKey, HoldingPath, LagState, Operation, STAKING_ASSET,
+    ValidatorSet,
 };
 
 use crate::account::Account;
@@ -200,5 +201,11 @@ impl FinalizedState {
             supplies[usize::from(asset.0)].0 += balance.0;
         }
         supplies
+    }
+
+    /// Returns the restricted assets that `address` cannot use after the finalized block.
+    pub fn list_unadmitted_assets(&self, address: &Address) -> Vec<AssetId> {
+        let assets = (0..).map(AssetId).take(self.get_governance().assets.len());
+        assets.filter(|asset| !self.state.governance.is_admitted(address, *asset)).collect()
     }
 }

@@ -9,6 +9,7 @@ pub(crate) mod index_table;
 pub(crate) mod key_table;
 pub(crate) mod replay;
 pub(crate) mod snapshot;
+pub(crate) mod snapshot_reader;
 pub(crate) mod snapshot_sections;
 pub(crate) mod snapshot_stream;
 pub(crate) mod tree;

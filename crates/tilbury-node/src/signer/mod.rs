@@ -4,9 +4,10 @@ pub(crate) mod copies;
 pub(crate) mod key_check;
 mod migrations;
 pub(crate) mod origin;
+mod paths;
 pub(crate) mod recovery;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use tilbury_consensus::{Fence, LeaseExtension, SignerState};
@@ -15,6 +16,8 @@ use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, decode
 
 use self::migrations::{migrate_state, remove_obsolete_fields, upgrade_state};
 use self::origin::{OriginFile, is_signer_origin_unproven};
+pub(crate) use self::paths::get_signer_directory;
+pub use self::paths::get_signer_path;
 use crate::clock::get_max_height;
 use crate::state_record::UnfinalizedChain;
 use crate::{NodeConfig, NodeError, read_genesis_file};
@@ -50,15 +53,6 @@ impl SignerExport {
     pub fn is_fenced(&self) -> bool {
         self.state.fence >= Some(Fence::AwaitingNonce)
     }
-}
-
-/// Returns the path of the signer file. Backups must exclude its directory.
-pub fn get_signer_path(config: &NodeConfig) -> PathBuf {
-    get_signer_directory(config).join("state")
-}
-
-pub(crate) fn get_signer_directory(config: &NodeConfig) -> PathBuf {
-    config.data_directory.join("signer")
 }
 
 /// Creates the signer file of a vote key that has never signed.

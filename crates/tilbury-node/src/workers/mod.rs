@@ -5,6 +5,7 @@
 
 mod archive;
 mod ledger;
+mod result_sender;
 mod snapshots;
 mod storage;
 mod verifiers;
@@ -18,6 +19,7 @@ use tilbury_types::ChainId;
 use tokio::sync::mpsc;
 
 pub(crate) use self::ledger::LedgerWorker;
+use self::result_sender::ResultSender;
 pub(crate) use self::snapshots::SnapshotWorker;
 pub(crate) use self::storage::StorageWorker;
 use self::verifiers::VerifierPool;
@@ -28,17 +30,6 @@ use crate::sync::SyncRunner;
 
 /// Number of jobs that the driver can queue for the storage or archive thread before it blocks.
 const STORAGE_QUEUE_LENGTH: usize = 1024;
-
-/// The way back to the driver.
-#[derive(Clone)]
-struct ResultSender(mpsc::UnboundedSender<JobResult>);
-
-impl ResultSender {
-    fn send_result(&self, result: JobResult) {
-        // The driver has ended if the node is stopping.
-        let _ = self.0.send(result);
-    }
-}
 
 /// The queues of the threads. Each thread ends when its queue is dropped and empty.
 pub(crate) struct Workers {

@@ -11,13 +11,13 @@ mod link;
 mod outdated;
 mod reader;
 mod segment;
+mod stored_block;
 
 use std::collections::{HashSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use tilbury_types::{Batch, Block, BlockId, ChainId, FinalityProof, Height, MAX_FINALITY_LAG};
 
@@ -30,27 +30,10 @@ use self::reader::{Catalog, SegmentSummary};
 use self::segment::{
     ActiveSegment, INDEX_EXTENSION, SEGMENT_EXTENSION, SEGMENT_FORMAT, SegmentHeader, get_index_path, get_segment_path,
 };
+pub use self::stored_block::{FinalizedTip, StoredBlock};
 use crate::directory::{get_numbered_path, list_file_numbers, lock_directory, remove_file};
 use crate::error::{FailureLatch, IoContext, Result, ignore_not_found};
 use crate::{FIRST_RECORD_OFFSET, FileLock, RecordReader, StorageError};
-
-/// A block with the batches that it names.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct StoredBlock {
-    /// The block.
-    pub block: Block,
-    /// Its batches in execution order.
-    pub batches: Vec<Arc<Batch>>,
-}
-
-/// The highest finalized block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FinalizedTip {
-    /// The block.
-    pub id: BlockId,
-    /// Its proof.
-    pub proof: FinalityProof,
-}
 
 /// What a node needs from the log to restart.
 #[derive(Clone, Debug, PartialEq, Eq)]

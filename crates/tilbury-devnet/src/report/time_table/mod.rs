@@ -3,6 +3,7 @@
 mod block_phases;
 mod last_nodes;
 mod limits;
+mod percentiles;
 mod resources;
 mod text;
 
@@ -15,6 +16,7 @@ pub use self::block_phases::{BlockPhaseFigures, CompletionTimes};
 pub use self::last_nodes::{LastNodeFigures, LatenessCause};
 pub use self::limits::Limits;
 use self::limits::NetworkModel;
+use self::percentiles::{find_median, find_percentile};
 pub use self::resources::{ResourceFigures, Spread};
 use super::measurements::Measurements;
 use super::transfers::{RecipientFigures, TransferFigures, TransferWindows};
@@ -66,17 +68,6 @@ pub struct TimeColumn {
     /// The validator that most often was the last to hold a block as justified, and the gateway that was the last to
     /// hold it as final.
     pub last_nodes: Vec<LastNodeFigures>,
-}
-
-/// Returns the lowest of `values` that at least `percent` of them do not exceed, or `None` if there are none.
-fn find_percentile(values: impl IntoIterator<Item = f64>, percent: usize) -> Option<f64> {
-    let mut values = Vec::from_iter(values);
-    values.sort_by(f64::total_cmp);
-    values.get((values.len() * percent).div_ceil(100).checked_sub(1)?).copied()
-}
-
-fn find_median(values: impl IntoIterator<Item = f64>) -> Option<f64> {
-    find_percentile(values, 50)
 }
 
 fn count_paid_terminals(plan: &Plan, measurements: &Measurements, block: &FinalizedRecord) -> u64 {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use tilbury_types::Hash;
 
-use super::drop_oldest;
+use super::capacity::drop_oldest;
 use super::paged_list::PagedList;
 use super::path::LeafKey;
 

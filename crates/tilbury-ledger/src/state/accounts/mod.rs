@@ -3,6 +3,7 @@
 //! A block executes on a [`WorkingSet`]. Committing it stores and hashes the changes, one task per shard, and yields an
 //! [`AccountsVersion`]. The hashes are those of the binary tree of [`tilbury_types::state`].
 
+mod capacity;
 mod hash_tree;
 mod lookups;
 mod paged_list;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 
 use tilbury_types::Hash;
 
+use self::capacity::compute_margin;
 pub use self::path::ShortPath;
 pub(crate) use self::path::{PathPrefix, SHARD_COUNT, compute_path_prefixes};
 use self::shard::{Shard, ShardVersion};
@@ -32,21 +34,6 @@ pub(crate) use self::working_set::{AccountIndex, AddressGroup, WorkingSet};
 use crate::account::Account;
 use crate::parallel::{map_reading_tasks, map_tasks};
 use crate::state::tree::TreeDigest;
-
-/// Returns the capacity that the index of a shard of `length` accounts adds when it is full: 6 to 19%.
-///
-/// Shards grow at the same rate, so equal margins would make one block rebuild all of them.
-fn compute_margin(shard_index: usize, length: usize) -> usize {
-    length * (SHARD_COUNT / 2 + shard_index) / (8 * SHARD_COUNT)
-}
-
-/// Drops the first `count` entries of an undo log, and frees the memory that a long-lived version made it take.
-fn drop_oldest<T>(undo_log: &mut VecDeque<T>, count: u64) {
-    undo_log.drain(..count as usize);
-    if undo_log.capacity() > 8 * undo_log.len() + 1024 {
-        undo_log.shrink_to(2 * undo_log.len());
-    }
-}
 
 /// The only writer of a set of shards.
 #[derive(Debug)]

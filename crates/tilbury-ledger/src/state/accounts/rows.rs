@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU32;
 
 use tilbury_types::Address;
 
-use super::drop_oldest;
+use super::capacity::drop_oldest;
 use super::paged_list::PagedList;
 use super::path::{LeafKey, PathPrefix, compute_path_prefixes};
 use crate::account::{Account, Record};

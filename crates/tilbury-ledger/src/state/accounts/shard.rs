@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RwLock};
 use tilbury_types::state::compute_account_path;
 use tilbury_types::{Address, Domain, Hash, MessageList};
 
-use super::compute_margin;
+use super::capacity::compute_margin;
 use super::hash_tree::{HashTree, TreeVersion};
 use super::path::{LeafKey, compute_path_prefixes, sort_keys};
 use super::rows::{Rows, RowsVersion};
