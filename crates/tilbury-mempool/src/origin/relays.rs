@@ -123,6 +123,18 @@ impl Relays {
         if peers.iter().any(|peer| !self.excluded.contains_key(&peer.key)) {
             peers.retain(|peer| !self.excluded.contains_key(&peer.key));
         }
+        // A relay is often late because the links of its region are, and then its neighbors are about to be late too.
+        let late_echoes =
+            self.awaited.iter().filter(|echo| echo.is_overdue && echo.batch.get_digest() == batch.get_digest());
+        let late_round_trips_us =
+            Vec::from_iter(late_echoes.filter_map(|echo| environment.find_peer(&echo.relay)?.round_trip_us));
+        let is_in_other_region = |peer: &&PeerInfo| {
+            let round_trip_us = peer.round_trip_us.unwrap_or_default();
+            late_round_trips_us.iter().all(|late_us| late_us.abs_diff(round_trip_us) > TOLERANCE_US)
+        };
+        if peers.iter().any(is_in_other_region) {
+            peers.retain(is_in_other_region);
+        }
         let count_awaited = |relay: &NetworkKey| list_awaited(*relay).map(|echo| echo.batch.get_weight()).sum();
         self.loads.remove_overloaded(environment, &mut peers, count_awaited);
         let estimate_delay_us = |peer: &PeerInfo| {
