@@ -172,7 +172,8 @@ async fn balance_waits_for_a_backend_whose_proof_of_holds_lags() {
 
 #[tokio::test(start_paused = true)]
 async fn balance_ignores_a_claim_of_no_holds_from_before_the_question() {
-    assert_balance_has_new_hold(LAG_BLOCK_COUNT, true).await;
+    // The backend must prove the hold in the end, and a client has dropped the signers of a block that is two terms old.
+    assert_balance_has_new_hold(LAG_BLOCK_COUNT / 3, true).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -116,6 +116,23 @@ fn late_relay_is_replaced_and_only_a_probe_readmits_it() {
 }
 
 #[test]
+fn batch_of_a_late_relay_goes_to_another_region() {
+    let mut node = Node::start_gateway();
+    node.has_timely_relays = false;
+    let build_peer = |(index, round_trip_ms): (u8, u64)| PeerInfo {
+        key: get_peer(index),
+        stake: Stake(1),
+        round_trip_us: Some(1000 * round_trip_ms),
+        version: PeerVersion::LATEST,
+    };
+    node.submit_input(MempoolInput::Peers((0..).zip([76, 2, 2, 2, 2, 2, 2, 2]).map(build_peer).collect()));
+    node.submit_entries(&build_entries(1, 0..192));
+    assert!(!take_relays(&mut node).contains(&get_peer(0)));
+    node.advance_time(110);
+    assert_eq!(HashSet::from_iter(take_relays(&mut node)), HashSet::from([get_peer(0)]));
+}
+
+#[test]
 fn relay_broadcasts_a_valid_batch_once_and_then_only_echoes_it() {
     let (mut node, batch) = (Node::start_validator(), build_batch(0..2));
     (0..2).for_each(|_| node.receive_message(4, Gossip::RelayRequest(batch.clone())));
