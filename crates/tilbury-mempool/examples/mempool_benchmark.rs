@@ -157,7 +157,7 @@ fn main() -> Result<()> {
             proposer,
             attestations,
         };
-        let Some(MempoolEffect::Selected(template, batches, _)) =
+        let Some(MempoolEffect::Selected { template, batches, .. }) =
             nodes[1].submit_input("selection", MempoolInput::Select(template)).pop()
         else {
             anyhow::bail!("the validator selected no content")

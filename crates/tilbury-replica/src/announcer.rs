@@ -53,11 +53,11 @@ impl Draft {
         self.content.template.parent == template.parent && self.content.template.slot == template.slot
     }
 
-    fn append_candidates(&mut self, batches: Vec<Arc<Batch>>, operations: Vec<Operation>) {
+    fn append_candidates(&mut self, batches: Vec<Arc<Batch>>, operations: Vec<Operation>, max_weight: usize) {
         if self.content.batches.is_empty() {
             self.content.operations = operations;
         }
-        append_batches(&mut self.content.batches, batches);
+        append_batches(&mut self.content.batches, batches, max_weight);
     }
 }
 
@@ -79,13 +79,15 @@ impl Announcer {
     /// Returns the job for the next part, if one is due and enough batches have become ready.
     pub(crate) fn poll_part(&mut self, now_us: u64, mempool: &Mempool, ledger_time: &LedgerTime) -> Option<LedgerJob> {
         let draft = self.draft.as_mut().filter(|draft| draft.due_us.is_some_and(|due_us| due_us <= now_us))?;
-        let interval_us = (draft.start_us.saturating_sub(now_us) / INTERVAL_DIVISOR).max(MIN_INTERVAL_US);
+        let remaining_us = draft.start_us.saturating_sub(now_us);
+        let interval_us = (remaining_us / INTERVAL_DIVISOR).max(MIN_INTERVAL_US);
         draft.due_us = Some(now_us + interval_us).filter(|due_us| due_us + MIN_INTERVAL_US <= draft.start_us);
-        let batches = mempool.select_batches_ahead(&draft.content.template.parent.hash, &draft.content.batches);
+        let batches =
+            mempool.select_batches_ahead(&draft.content.template.parent.hash, &draft.content.batches, remaining_us);
         if !is_worth_announcing(&batches, ledger_time.estimate_execution_us(sum_weights(&batches))) {
             return None;
         }
-        draft.append_candidates(batches, mempool.list_operations());
+        draft.append_candidates(batches, mempool.list_operations(), usize::MAX);
         Some(LedgerJob::Announce { content: Box::new(draft.content.clone()), is_last: false })
     }
 
@@ -99,11 +101,16 @@ impl Announcer {
 
     /// Returns the jobs that announce and build the proposal, for which the mempool has selected `content`.
     ///
-    /// The block has the batches of the earlier parts and then all of `content`. So a part displaces no transaction.
-    pub(crate) fn list_proposal_jobs(&mut self, mut content: BlockContent, ledger_time: &LedgerTime) -> Vec<LedgerJob> {
+    /// The block has the batches of the earlier parts and then those of `content`, up to `max_weight`.
+    pub(crate) fn list_proposal_jobs(
+        &mut self,
+        mut content: BlockContent,
+        max_weight: usize,
+        ledger_time: &LedgerTime,
+    ) -> Vec<LedgerJob> {
         let mut jobs = Vec::new();
         if let Some(draft) = self.draft.as_mut().filter(|draft| draft.has_template(&content.template)) {
-            draft.append_candidates(content.batches, content.operations);
+            draft.append_candidates(content.batches, content.operations, max_weight);
             content = BlockContent { template: content.template, ..draft.content.clone() };
             if is_worth_announcing(&content.batches, ledger_time.get_last_execution_us()) {
                 jobs.push(LedgerJob::Announce { content: Box::new(content.clone()), is_last: true });

@@ -11,16 +11,12 @@ use tilbury_types::NetworkKey;
 const REPEAT_BLOCK_COUNT: u32 = 4;
 /// A change by more than this fraction of the last report is reported at once.
 const CHANGE_DIVISOR: usize = 8;
-/// Number of blocks whose highest capacity is reported. The first blocks of a surge are slow because they touch new
-/// memory, and gateways must not refuse for that.
-const RECENT_BLOCK_COUNT: usize = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct CapacityReports {
     received: BTreeMap<NetworkKey, usize>,
     /// The capacity that two thirds of the reporting stake have, so that a third can neither raise nor lower it at will.
     pub(super) quorum_count: Option<usize>,
-    recent_counts: [usize; RECENT_BLOCK_COUNT],
     sent_count: usize,
     unreported_block_count: u32,
 }
@@ -48,10 +44,7 @@ impl CapacityReports {
     }
 
     /// Must be called once per executed block, with this node's capacity. Returns the capacity to report, if one is due.
-    pub(super) fn take_report(&mut self, own_count: usize) -> Option<usize> {
-        self.recent_counts.rotate_right(1);
-        self.recent_counts[0] = own_count;
-        let count = self.recent_counts.into_iter().max()?;
+    pub(super) fn take_report(&mut self, count: usize) -> Option<usize> {
         self.unreported_block_count += 1;
         let is_due = self.unreported_block_count >= REPEAT_BLOCK_COUNT
             || count.abs_diff(self.sent_count) > self.sent_count / CHANGE_DIVISOR;

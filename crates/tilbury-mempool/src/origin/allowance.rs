@@ -1,21 +1,21 @@
 //! Which transactions a gateway accepts, and which it refuses with `overloaded`.
 //!
 //! While the backlog is below its limit, every sender is accepted. Above it, a transaction is accepted if those that would
-//! leave the queue before it take less than a slot. They are the transactions of its own [`Rank`] and the lower ones, so
+//! leave the queue before it take less than half a slot. They are the transactions of its own [`Rank`] and the lower ones, so
 //! each sender can be refused only because of senders that use no more than it does. The result is max-min fairness, to
 //! within the factor of two between ranks.
 
 use super::Origin;
 use super::usage::{RANK_COUNT, Rank, RankTotals};
+use super::window::MAX_EXCESS_PERCENT;
 use crate::capacity::Capacity;
 use crate::environment::Environment;
 use crate::pool::BatchPool;
 
-/// The queue's limit, in percent of what the gateway sends per slot. It must outlast the pauses of the send window, and
-/// it is the time that the senders at the limit wait.
-const QUEUE_LIMIT_PERCENT: usize = 75;
-/// The same once the queue has lasted a slot. It then absorbs no burst, and only adds delay.
-const STANDING_QUEUE_LIMIT_PERCENT: usize = 40;
+/// The queue's limit, in percent of what the gateway sends per slot. A block opens the windows of all gateways at once,
+/// and each sees the others' batches only later. With this limit, all their queues together are no more than the excess
+/// that the window allows. The oldest transactions get half of what is sent, so the queue also takes at most a slot.
+const QUEUE_LIMIT_PERCENT: usize = MAX_EXCESS_PERCENT;
 /// A gateway that has sent nothing has no measured share, and is assumed to have this fraction of a block.
 const MIN_SHARE_DIVISOR: usize = 16;
 /// Factor by which the queue's limit is higher after verification. A refusal then would waste that work, so it only
@@ -75,12 +75,10 @@ impl Origin {
         let min_queue_limit = capacity.get_block_limit().div_ceil(MIN_SHARE_DIVISOR).min(delivery_limit.get_weight());
         // One large transaction can occupy full links for a whole slot, in which the gateway then sends nothing.
         let min_queue_limit = self.window.measure_link_weight(environment, delivery_limit).unwrap_or(min_queue_limit);
-        let is_standing = self.window.has_old_queue(environment);
-        let limit_percent = if is_standing { STANDING_QUEUE_LIMIT_PERCENT } else { QUEUE_LIMIT_PERCENT };
         Allowance {
             free_weight: self.window.compute_admissible_weight(environment, capacity, delivery_limit, occupancy),
             preceding_weights: *self.queue.get_weights(),
-            queue_limit: (self.window.get_sent_weight(environment) * limit_percent / 100).max(min_queue_limit),
+            queue_limit: (self.window.get_sent_weight(environment) * QUEUE_LIMIT_PERCENT / 100).max(min_queue_limit),
         }
     }
 

@@ -20,7 +20,8 @@ const MAX_BASE_DELAY_US: u64 = 500_000;
 /// The state of the limit when a batch was sent.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Departure {
-    is_at_minimum: bool,
+    /// Whether the gateway's own batches cannot have delayed it: none was in flight, or the limit was at its minimum.
+    shows_base: bool,
 }
 
 #[derive(Debug)]
@@ -47,7 +48,7 @@ impl DeliveryLimit {
 
     /// Returns the rate of delivery on full links.
     pub(super) fn compute_weight_per_second(&self) -> usize {
-        self.weight * 1_000_000 / (self.base_delay_us + TARGET_DELAY_US) as usize
+        self.weight * 1_000_000 / self.get_target_us() as usize
     }
 
     /// Returns whether echoes take longer than the target however little is in flight. The limit must then grow again,
@@ -58,12 +59,18 @@ impl DeliveryLimit {
 
     /// Describes a batch that leaves behind `undelivered_weight`.
     pub(super) fn describe_departure(&self, undelivered_weight: usize) -> Departure {
-        Departure { is_at_minimum: undelivered_weight < MIN_WEIGHT && self.weight == MIN_WEIGHT }
+        let is_at_minimum = undelivered_weight < MIN_WEIGHT && self.weight == MIN_WEIGHT;
+        Departure { shows_base: undelivered_weight == 0 || is_at_minimum }
     }
 
     /// Records that an echo, which may be overdue, took `delay_us` beyond the round trip.
     pub(super) fn record_delay(&mut self, departure: Departure, delay_us: u64) {
-        self.base_delay_us = delay_us.min(if departure.is_at_minimum { MAX_BASE_DELAY_US } else { self.base_delay_us });
+        self.base_delay_us = delay_us.min(if departure.shows_base { MAX_BASE_DELAY_US } else { self.base_delay_us });
+    }
+
+    /// Returns the time beyond the round trip that an echo should take on full links.
+    pub(super) fn get_target_us(&self) -> u64 {
+        self.base_delay_us + TARGET_DELAY_US
     }
 
     /// Records that `batch_weight` of `undelivered_weight` took `delay_us` beyond the round trip.
@@ -75,24 +82,23 @@ impl DeliveryLimit {
         delay_us: u64,
     ) {
         self.record_delay(departure, delay_us);
-        let delay_ratio = delay_us.max(1) as f64 / (self.base_delay_us + TARGET_DELAY_US) as f64;
+        let delay_ratio = delay_us.max(1) as f64 / self.get_target_us() as f64;
         if delay_ratio <= 1.0 {
             let gain = 1.0 / delay_ratio - 1.0;
             let raised_weight = self.weight + (batch_weight as f64 * gain.min(MAX_GAIN)).ceil() as usize;
             self.weight = self.weight.max(raised_weight.min(MAX_UNUSED_FACTOR * undelivered_weight));
         } else {
-            self.lower_limit((batch_weight as f64 * (delay_ratio - 1.0).min(1.0)) as usize, undelivered_weight);
+            let decrement = (batch_weight as f64 * (delay_ratio - 1.0).min(1.0)) as usize;
+            // The unused part of the limit would hide the decrement.
+            let used_weight = self.weight.min(INITIAL_WEIGHT.max(2 * undelivered_weight));
+            self.weight = used_weight.saturating_sub(decrement).max(MIN_WEIGHT);
         }
     }
 
-    /// Records that the echo of `batch_weight` of `undelivered_weight` is overdue.
-    pub(super) fn record_timeout(&mut self, batch_weight: usize, undelivered_weight: usize) {
-        self.lower_limit(batch_weight / 2, undelivered_weight);
-    }
-
-    fn lower_limit(&mut self, decrement: usize, undelivered_weight: usize) {
-        let used_weight = self.weight.min(INITIAL_WEIGHT.max(2 * undelivered_weight));
-        self.weight = used_weight.saturating_sub(decrement).max(MIN_WEIGHT);
+    /// Records that the echo of `batch_weight` is overdue. The unused part of the limit stays, because the cause may be
+    /// one relay or a longer path.
+    pub(super) fn record_timeout(&mut self, batch_weight: usize) {
+        self.weight = self.weight.saturating_sub(batch_weight / 2).max(MIN_WEIGHT);
     }
 }
 

@@ -62,6 +62,8 @@ pub(super) struct Relays {
     busy: BTreeSet<NetworkKey>,
     /// The smoothed time that an echo takes beyond the round trip.
     usual_delay_us: u64,
+    /// The time of the last echo that has met the target of `limit`.
+    timely_echo_us: u64,
     full_upload_end_us: u64,
 }
 
@@ -85,6 +87,14 @@ impl Relays {
     pub(super) fn get_next_deadline_us(&self) -> Option<u64> {
         let timely = self.awaited.iter().filter(|echo| !echo.is_overdue);
         timely.map(|echo| echo.earliest_us + self.get_timeout_us()).min()
+    }
+
+    /// Returns the time beyond the round trip for which the oldest batch in flight has waited for its echo. It is at most
+    /// the time since the last timely echo, because links that are merely full delay only some batches.
+    pub(super) fn measure_echo_delay_us(&self, now_us: u64) -> u64 {
+        let in_flight = self.awaited.iter().filter(|echo| echo.attempt_count.is_some());
+        let age_us = in_flight.map(|echo| now_us.saturating_sub(echo.earliest_us)).max().unwrap_or(0);
+        age_us.min(now_us - self.timely_echo_us)
     }
 
     fn count_in_flight(&self) -> usize {
@@ -180,6 +190,9 @@ impl Relays {
         } else if echo.is_overdue {
             self.limit.record_delay(echo.departure, delay_us);
         }
+        if delay_us <= self.limit.get_target_us() {
+            self.timely_echo_us = now_us;
+        }
         self.retries.retain(|(batch, _)| batch.get_digest() != *digest);
         // The bound keeps one slow relay from raising the timeout for all.
         let sample_us = delay_us.min(self.get_timeout_us());
@@ -195,12 +208,11 @@ impl Relays {
     /// Excludes the relays whose echo is overdue, and sends the batches that need another relay as far as the limit allows.
     pub(super) fn send_due(&mut self, environment: &mut Environment, pool: &BatchPool) {
         let (now_us, timeout_us) = (environment.time.monotonic_us, self.get_timeout_us());
-        let in_flight_weight = self.count_in_flight();
         self.awaited.retain_mut(|echo| {
             if echo.earliest_us + timeout_us <= now_us && !std::mem::replace(&mut echo.is_overdue, true) {
                 self.excluded.insert(echo.relay, now_us + PROBE_INTERVAL_US);
                 if let Some(attempt_count) = echo.attempt_count.take() {
-                    self.limit.record_timeout(echo.batch.get_weight(), in_flight_weight);
+                    self.limit.record_timeout(echo.batch.get_weight());
                     self.retries
                         .extend((attempt_count < MAX_ATTEMPT_COUNT).then(|| (echo.batch.clone(), attempt_count)));
                 }

@@ -5,9 +5,8 @@
 //!
 //! One transaction can weigh more than a whole proposal. Its batch is chosen once it is the oldest, and counts as that half.
 //!
-//! A proposer announces batches before its slot, and cannot withdraw them. At the slot it makes the same choice as without an
-//! announcement, and appends that. So no batch misses a block because an earlier one was announced. The block exceeds the limit by
-//! the announced batches that later ones have displaced from the turns, which is at most half of it.
+//! A proposer announces batches before its slot, and cannot withdraw them. For each part it makes the whole choice again, and
+//! appends the new batches in that order while the limit has room. A small origin's batch has an early turn, so it comes first.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -55,6 +54,10 @@ pub(super) fn select_batches<'a>(
     selected
 }
 
+fn sum_weights(batches: &[Arc<Batch>]) -> usize {
+    batches.iter().map(|batch| batch.get_weight()).sum()
+}
+
 /// Returns those of `selected`, a result of [`select_batches`], that may follow the `announced` batches before the slot.
 ///
 /// With them, the announcement has at most `max_weight`, and at most as many batches as are chosen by their age.
@@ -64,7 +67,7 @@ pub(crate) fn select_announced_batches(
     max_weight: usize,
 ) -> Vec<Arc<Batch>> {
     let mut batches = announced.to_vec();
-    append_batches(&mut batches, selected);
+    append_batches(&mut batches, selected, usize::MAX);
     let mut weight = 0;
     let batches = batches.into_iter().take(MAX_BLOCK_BATCH_COUNT / 2).take_while(|batch| {
         weight += batch.get_weight();
@@ -73,9 +76,18 @@ pub(crate) fn select_announced_batches(
     batches.skip(announced.len()).collect()
 }
 
-/// Appends to `batches` those of `selected` that it lacks, as far as a block can name them.
-pub fn append_batches(batches: &mut Vec<Arc<Batch>>, selected: Vec<Arc<Batch>>) {
+/// Appends those of `selected` that are not in `batches` yet, until a block can name no more or they reach `max_weight`.
+/// The last one may exceed that weight, so that a large batch is not starved.
+pub fn append_batches(batches: &mut Vec<Arc<Batch>>, selected: Vec<Arc<Batch>>, max_weight: usize) {
+    // The selection exceeds its limit if it starts with a transaction that is larger than half of it.
+    let max_weight = max_weight.max(sum_weights(&selected));
     let digests: HashSet<Hash> = batches.iter().map(|batch| batch.get_digest()).collect();
-    batches.extend(selected.into_iter().filter(|batch| !digests.contains(&batch.get_digest())));
-    batches.truncate(MAX_BLOCK_BATCH_COUNT);
+    let mut weight = sum_weights(batches);
+    for batch in selected.into_iter().filter(|batch| !digests.contains(&batch.get_digest())) {
+        if weight >= max_weight || batches.len() == MAX_BLOCK_BATCH_COUNT {
+            break;
+        }
+        weight += batch.get_weight();
+        batches.push(batch);
+    }
 }

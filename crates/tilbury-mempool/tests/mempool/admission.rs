@@ -132,9 +132,9 @@ fn backlog_above_the_capacity_is_refused_before_verification_until_a_block_takes
     let batches = node.take_sent_batches();
     let sent_count: usize = batches.iter().map(|batch| batch.get_weight()).sum();
     assert_eq!(sent_count, accepted_count);
-    // The queue behind the window takes three quarters of what the gateway has sent in a slot.
+    // The queue behind the window takes half of what the gateway has sent in a slot.
     let further_count = node.submit_entries(&build_entries(3, 1000..5000)).iter().flatten().count();
-    assert_eq!(further_count, sent_count * 3 / 4);
+    assert_eq!(further_count, sent_count / 2);
     assert_eq!((node.submit_entries(&entries[3999..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 2));
     let first_block = node.ledger.filter_batches(&node.head.hash, batches);
     node.extend_head(&first_block);

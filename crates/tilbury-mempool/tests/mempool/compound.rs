@@ -116,11 +116,11 @@ fn transaction_waits_if_earlier_legs_spend_its_second_fee_asset() {
 #[test]
 fn backlog_counts_legs() {
     let mut node = Node::start_with_genesis(&GENESIS, false);
-    // Two fill the window, and as many may wait behind it.
+    // Two fill the window, and half as many may wait behind it.
     let entries = [1, 2, 3, 4, 5].map(|sender_index| sign_legs(sender_index, MAX_LEG_COUNT));
     assert_eq!(
         entries.each_ref().map(|it| submit_entry(&mut node, it)),
-        [Ok(()), Ok(()), Ok(()), Ok(()), Err(SubmitError::Overloaded)]
+        [Ok(()), Ok(()), Ok(()), Err(SubmitError::Overloaded), Err(SubmitError::Overloaded)]
     );
     node.advance_time(SLOT_MS / 2);
     assert_eq!(node.count_sent_transactions(), 2);
@@ -229,5 +229,5 @@ fn legs_do_not_count_as_signatures_in_the_capacity_of_the_verifiers() {
         node.mempool.get_metrics().block_limit
     });
     // The verifiers alone would allow 5,000 and 15,000. The ledger's core takes the difference.
-    assert_eq!(block_limits, [4848, 13_714]);
+    assert_eq!(block_limits, [4898, 14_118]);
 }

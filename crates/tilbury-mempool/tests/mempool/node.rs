@@ -264,7 +264,7 @@ impl Node {
     /// Returns the content that this node would propose.
     pub(crate) fn select_content(&mut self) -> (Vec<Arc<Batch>>, Vec<Operation>) {
         self.submit_input(MempoolInput::Select(self.build_template()));
-        let Some(MempoolEffect::Selected(template, batches, operations)) = self.effects.pop() else {
+        let Some(MempoolEffect::Selected { template, batches, operations, .. }) = self.effects.pop() else {
             panic!("expected a selection")
         };
         (self.ledger.filter_batches(&template.parent.hash, batches), operations)

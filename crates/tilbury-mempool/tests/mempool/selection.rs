@@ -17,7 +17,7 @@ fn batch_that_became_final_during_a_sync_is_not_proposed_whether_it_arrived_befo
     assert_eq!(node.mempool.get_metrics().backlog_count, 0);
     [&late, &fresh].into_iter().for_each(|batch| node.receive_batch(4, batch));
     node.submit_input(MempoolInput::Select(node.build_template()));
-    assert!(matches!(node.effects.pop(), Some(MempoolEffect::Selected(_, batches, _)) if batches == [fresh]));
+    assert!(matches!(node.effects.pop(), Some(MempoolEffect::Selected { batches, .. }) if batches == [fresh]));
 }
 
 #[test]
@@ -99,7 +99,7 @@ fn proposal_waits_for_the_verification_that_is_under_way() {
     node.submit_input(MempoolInput::Select(node.build_template()));
     assert!(node.effects.is_empty());
     node.release_jobs();
-    assert!(matches!(&node.effects[..], [MempoolEffect::Selected(_, batches, _)] if *batches == [batch]));
+    assert!(matches!(&node.effects[..], [MempoolEffect::Selected { batches, .. }] if *batches == [batch]));
 }
 
 #[test]
@@ -144,15 +144,16 @@ fn gap_in_the_forecast_is_the_validators_own_slot() {
 /// The limit of a proposal is 2,048, like that of the chain.
 #[test]
 fn announced_flood_displaces_no_batch_that_arrives_before_the_slot() {
+    const HALF_SLOT_US: u64 = 1000 * SLOT_MS / 2;
     let (mut node, other) = (Node::start_validator(), build_batch(3072..4096));
     let flood: Vec<_> = (0..6).map(|index| build_batch(index * 512..(index + 1) * 512)).collect();
     node.receive_batch(4, &flood[0]);
-    let mut batches = node.mempool.select_batches_ahead(&node.head.hash, &[]);
+    let mut batches = node.mempool.select_batches_ahead(&node.head.hash, &[], HALF_SLOT_US);
     assert_eq!(batches, flood[..1]);
     flood[1..].iter().for_each(|batch| node.receive_batch(4, batch));
-    batches.extend(node.mempool.select_batches_ahead(&node.head.hash, &batches));
-    assert_eq!(node.mempool.select_batches_ahead(&node.head.hash, &batches), []);
+    batches.extend(node.mempool.select_batches_ahead(&node.head.hash, &batches, HALF_SLOT_US));
+    assert_eq!(node.mempool.select_batches_ahead(&node.head.hash, &batches, HALF_SLOT_US), []);
     node.receive_batch(3, &other);
-    append_batches(&mut batches, node.select_batches());
+    append_batches(&mut batches, node.select_batches(), BLOCK_LIMIT);
     assert_eq!(node.ledger.filter_batches(&node.head.hash, batches), [&flood[..2], &[other]].concat());
 }

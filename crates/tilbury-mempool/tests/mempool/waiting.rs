@@ -134,7 +134,9 @@ fn backlog_of_a_frozen_sender_enters_no_further_batch_and_is_released() {
 #[test]
 fn backlog_of_a_funded_sender_outlasts_the_load_of_a_snapshot() {
     let mut node = Node::start_gateway();
-    node.advance_time(2 * SLOT_MS);
+    // Only a stall lets the backlog exceed three blocks.
+    node.import_block(&[]);
+    node.advance_time(8 * SLOT_MS);
     for entries in build_entries(1, 0..7000).chunks(100) {
         assert!(node.submit_entries(entries).iter().all(Result::is_ok));
     }

@@ -90,14 +90,14 @@ fn announcement_is_executed_and_written_once_its_last_batch_arrives() {
 fn large_announcement_runs_in_short_jobs_up_to_a_missing_batch_and_up_to_the_capacity() {
     let mut harness = Harness::new(100);
     receive_batches(&mut harness, 0..15);
-    announce_part(&mut harness, 0, 0..40);
+    announce_part(&mut harness, 0, 0..60);
     assert_eq!(harness.ledger_jobs.len(), 1);
     assert_eq!(complete_parts(&mut harness), [12, 15]);
-    receive_batches(&mut harness, 16..40);
+    receive_batches(&mut harness, 16..60);
     assert_eq!(complete_parts(&mut harness), [0; 0]);
     receive_batches(&mut harness, 15..16);
     let max_count = harness.replica.mempool.get_max_announced_weight() / 2048;
-    assert_eq!((complete_parts(&mut harness), max_count), (vec![27, 29], 29));
+    assert_eq!((complete_parts(&mut harness), max_count), (vec![27, 39, 51, 54], 54));
 }
 
 #[test]
