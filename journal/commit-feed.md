@@ -68,4 +68,6 @@ therefore serve fewer feeds than real ones: 10,000 open invoices with three gate
 
 ## Result
 
-RESULTS
+On four busy cores, five seats and five gateways carried 300/s with the reference delays and the faults of `national-region-failure`. In one run, the time from receipt to release, verification included, had a median of 2 ms and
+a p99 of 34. Submit to verified had a p99 of 1,885, and 1,800 for the bridge. The earlier runs of this kind, with ten seats and ten gateways and no fault, had 1,942 and 2,419.
+At 20,000/s the median is under 1 ms; [failure-domains.md](failure-domains.md#results) has those runs. Each new test of the SDK failed with its rule removed.
