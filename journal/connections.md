@@ -55,4 +55,4 @@ Small segments for all sessions would cost a network with jumbo frames seven tim
 So a node limits them to 1,220 bytes only when a replacement session stalls in TCP too, within a minute, and it warns. With probing off, the case's transfers took 1.23 s at the median, against 1.24 s before the fault.
 A replacement is not replaced in its first 10 s, and only the dialer can set the limit, so it can take several attempts. Payers leave the gateway meanwhile.
 
-The first two cases needed the invoice's nonce from [reproductions-receiving-once.patch](patches/reproductions-receiving-once.patch), and the payer of the name server's case needs `--new-order`.
+The first two cases needed the invoice's nonce from [reproductions-receiving-once.patch](patches/reproductions-receiving-once.patch), and the payer of the name server's case [needs `--new-order`](patches/reproductions-connections.patch).

@@ -43,7 +43,6 @@ The command above, on 32 quiet cores. The rows include other changes of the same
 | 0.5.0, with a fleet that compared nothing | 2,848; 3,166; 3,232 | | |
 | feeds, domains and moves | 2,728; 2,208; 2,765 | 3,147; 5,251; 3,558 | 86; 98; 78 |
 | and the first two changes for payers | 2,397; 2,251; 2,230 | 2,592; 2,558; 2,515 | 207; 85; 52 |
-LASTROW
 
 **The target of 2,200 is missed, and the rest is before finality.** Transfers without a terminal, which end at a gateway's finality, had 2,304, 2,262 and 2,213 in the third row.
 
