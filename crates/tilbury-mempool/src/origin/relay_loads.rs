@@ -1,7 +1,7 @@
 //! How much each validator has relayed lately.
 //!
 //! A relay sends each batch to every node, so a gateway sees the work that all gateways give it without any report. The
-//! nearest relay is the fastest one until its upload fills. `journal/relay-spread.md` has the measurements.
+//! nearest relay is the fastest one until its upload fills. `journal/relay-spread.md` has the figures.
 
 use std::collections::BTreeMap;
 
@@ -12,9 +12,9 @@ use crate::environment::Environment;
 
 /// Time in which a load decays to 1/e. A load is therefore the weight per this time.
 const DECAY_DURATION_US: f64 = 1_000_000.0;
-/// Transfers per second, summed over all recipients, that any relay may send. They are about 350 Mbit/s, so that a link of
-/// 1 Gbit/s has a short queue.
-const MIN_UPLOAD_LIMIT: f64 = 350_000.0;
+/// Transfers per second, summed over all recipients, that any relay may send. They are about 550 Mbit/s, at which the
+/// queue of a link of 1 Gbit/s costs as much time as a detour through another region.
+const MIN_UPLOAD_LIMIT: f64 = 550_000.0;
 /// Multiple of the mean load that a relay may have above that.
 const MAX_LOAD_FACTOR: f64 = 1.15;
 

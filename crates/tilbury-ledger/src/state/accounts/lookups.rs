@@ -35,7 +35,7 @@ impl AccountsVersion {
 
     /// Passes the look-ups of `prefixes` to `visit_group`, in order.
     ///
-    /// `lock_rows` must lock recursively: a group can have one shard twice, and the ledger can queue for it in between.
+    /// With several `prefixes`, `lock_rows` must lock recursively: a group can have one shard twice, and the ledger can queue for it in between.
     pub(super) fn visit_lookups<'a>(
         &'a self,
         prefixes: &[PathPrefix],

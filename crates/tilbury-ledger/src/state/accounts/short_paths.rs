@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use tilbury_types::Address;
 
 use super::lookups::Lookup;
@@ -71,25 +72,28 @@ impl FinalizedState {
                 found.is_some_and(|it| it.is_unique && it.row_index < row_count && it.address == addresses[index]);
             short_paths.push(is_usable.then(|| prefixes[index].to_short_path()));
         };
-        accounts.visit_lookups(
-            &prefixes,
-            |rows| rows.try_read_recursive(),
-            |group| group.iter().for_each(&mut abbreviate_address),
-        );
+        accounts.visit_lookups(&prefixes, RwLock::try_read_recursive, |group| {
+            group.iter().for_each(&mut abbreviate_address)
+        });
         short_paths
     }
 
     /// Returns the address of the oldest account with each of `short_paths`, so that a new account cannot take over the
     /// short path of an old one. A path without an account gives `None`, or rarely the address of an unrelated account.
     ///
-    /// It waits for no execution or hashing, only while the ledger stores one block's rows of a shard.
+    /// It waits for no execution or hashing, and only if the ledger is storing one shard's rows at both of two attempts.
     pub fn resolve_short_paths(&self, short_paths: &[ShortPath]) -> Vec<Option<Address>> {
+        let accounts = &self.state.accounts;
+        let resolve_lookup = |lookup: &Lookup| Some(lookup.find_match(accounts)?.address);
         let prefixes = Vec::from_iter(short_paths.iter().copied().map(PathPrefix::from_short_path));
         let mut addresses = Vec::with_capacity(short_paths.len());
-        let accounts = &self.state.accounts;
-        let resolve_group =
-            |group: &[Lookup]| addresses.extend(group.iter().map(|it| Some(it.find_match(accounts)?.address)));
-        accounts.visit_lookups(&prefixes, |rows| Some(rows.read_recursive()), resolve_group);
+        accounts.visit_lookups(&prefixes, RwLock::try_read_recursive, |group| {
+            addresses.extend(group.iter().map(resolve_lookup));
+        });
+        // A shard is locked for microseconds, but a thread that waits for it gives up its core for milliseconds.
+        for (address, prefix) in addresses.iter_mut().zip(prefixes).filter(|(address, _)| address.is_none()) {
+            accounts.visit_lookups(&[prefix], |rows| Some(rows.read()), |group| *address = resolve_lookup(&group[0]));
+        }
         addresses
     }
 }
