@@ -1,10 +1,10 @@
 //! Measures the CPU time of a gateway's and a validator's mempool, without signature checks and execution.
 //!
 //! ```text
-//! cargo run --release -p tilbury-mempool --example mempool_benchmark -- [TRANSFERS_PER_SECOND] [ACCOUNT_COUNT]
+//! cargo run --release -p tilbury-mempool --example mempool_benchmark -- [TRANSFERS_PER_SECOND] [ACCOUNT_COUNT] [GATEWAY_COUNT]
 //! ```
 //!
-//! A fifth of the transfers is submitted to the gateway, and the rest arrives in peers' batches. Senders follow Zipf's
+//! One of 5 gateways by default gets its share of the transfers, and the rest arrives in peers' batches. Senders follow Zipf's
 //! law with exponent 1, and finality lags by two blocks.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -100,6 +100,7 @@ fn generate_entry(chain_id: &ChainId, account_count: usize, time_ms: u64, random
 fn main() -> Result<()> {
     let read_argument = |index: usize, default: usize| std::env::args().nth(index).map_or(Ok(default), |it| it.parse());
     let (rate, account_count) = (read_argument(1, 500_000)?, read_argument(2, 10_000_000)?);
+    let gateway_count = read_argument(3, 5)? as u64;
     let mut builder = GenesisBuilder::new(4, 0, 0);
     (builder.keyless_account_count, builder.parameters.max_block_transaction_count) = (account_count, MAX_BLOCK_LIMIT);
     let (genesis, allocations) = builder.build();
@@ -129,7 +130,7 @@ fn main() -> Result<()> {
             nodes.iter_mut().for_each(|node| node.time = Time { monotonic_us: 1000 * time_ms, slot_clock_ms: time_ms });
             let entries = (0..BATCH_LENGTH).map(|_| generate_entry(&chain_id, account_count, time_ms, random));
             let (entries, mut messages) = (entries.collect::<Result<Vec<_>>>()?, Vec::new());
-            if step % 5 == 0 {
+            if step % gateway_count == 0 {
                 nodes[0].submit_input("submission", MempoolInput::Submit(SubmissionId(step), entries));
             } else {
                 messages.push((NetworkKey([random.random_range(0..PEER_COUNT); 32]), Arc::new(Batch::new(entries)?)));
