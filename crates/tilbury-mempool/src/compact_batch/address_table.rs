@@ -6,7 +6,8 @@
 use tilbury_ledger::{AccountCutoff, FinalizedState, ShortPath};
 use tilbury_types::{Address, Height};
 
-use super::{Buffers, ExpansionError};
+use super::ExpansionError;
+use super::buffers::Buffers;
 
 /// Number of blocks that an account must have existed for before it is abbreviated. A peer that lacks it is so far behind
 /// that it has no use for new batches.

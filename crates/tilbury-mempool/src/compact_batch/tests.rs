@@ -66,11 +66,12 @@ fn payment_between_known_addresses_keeps_little_more_than_its_random_bytes() {
     let leg = Leg::PayInvoice { transfer: transfer.clone(), expiry_s: key.deadline_s };
     // The salt and the signature have 72 bytes, and the key has 16.
     for (action, expected_sizes) in
-        [(Action::Transfer(transfer), [163, 82]), (Compound::new(Some(key), vec![leg]).into(), [195, 103])]
+        [(Action::Transfer(transfer), [163, 79]), (Compound::new(Some(key), vec![leg]).into(), [195, 97])]
     {
-        let [short, long] = [1, 2].map(|count| build_batch(vec![sign_action(0, TIME_MS, action.clone()); count]));
+        // Eight transactions fill whole bytes of flags.
+        let [short, long] = [1, 9].map(|count| build_batch(vec![sign_action(0, TIME_MS, action.clone()); count]));
         let compact_size = compact_without_state(&long).unwrap().len() - compact_without_state(&short).unwrap().len();
-        assert_eq!([long.as_bytes().len() - short.as_bytes().len(), compact_size], expected_sizes);
+        assert_eq!([long.as_bytes().len() - short.as_bytes().len(), compact_size].map(|size| size / 8), expected_sizes);
     }
 }
 
@@ -97,19 +98,21 @@ fn batch_that_would_expand_too_much_is_neither_compacted_nor_expanded() {
         build_batch([sign_action(0, TIME_MS, Compound::new(None, legs))])
     };
     assert_eq!(compact_without_state(&build_legs(60)), None);
+    let (small, large) = (build_legs(5), build_legs(60));
+    let expand_unchecked = |batch| expand_without_state(&encode_batch(batch, |it| vec![None; it.len()]).unwrap());
+    assert_eq!(expand_unchecked(&small).unwrap(), small.as_bytes());
+    assert_eq!(expand_unchecked(&large), None);
+}
 
-    // These are the bytes that the encoder has refused: the same leg 58 more times, and the new leg count.
-    let compact = compact_without_state(&build_legs(2)).unwrap();
-    let (start, signature) = compact.split_at(compact.len() - 64);
-    let repeated_leg = &start[start.len() - 6..];
-    let count_index = start.len() - 2 * repeated_leg.len() - 1;
-    let expand_legs = |count: usize| {
-        let mut bytes = [start, &repeated_leg.repeat(count - 2), signature].concat();
-        bytes[count_index] = 2 * count as u8;
-        expand_without_state(&bytes)
-    };
-    // The signature is that of two legs, so only the IDs are equal.
-    let expanded = Batch::decode(&ChainId::ZERO, expand_legs(5).unwrap()).unwrap();
-    assert_eq!(expanded.get_entries()[0].get_id(), build_legs(5).get_entries()[0].get_id());
-    assert_eq!(expand_legs(60), None);
+#[test]
+fn transaction_that_stays_canonical_leaves_no_flag_at_any_position_in_a_byte() {
+    let mixed = build_mixed_batch();
+    let transfer = sign_action(0, TIME_MS, Action::Transfer(build_transfer(7, 1, Reference::None)));
+    let staking = mixed.get_entries()[0].to_transaction();
+    // A transaction that stays canonical has one flag.
+    for count in 0..8 {
+        let rest = mixed.get_entries().iter().map(BatchEntry::to_transaction);
+        let batch = build_batch([transfer.clone()].into_iter().chain(vec![staking.clone(); count]).chain(rest));
+        assert_eq!(expand_without_state(&compact_without_state(&batch).unwrap()).unwrap(), batch.as_bytes());
+    }
 }
