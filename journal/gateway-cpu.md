@@ -11,12 +11,20 @@ Every transfer is the gateway's own, and the costs of blocks and requests are in
 
 | threads | 0.5.0 | now | roofline | what separates them |
 |---|--:|--:|--:|---|
-TABLE
+| verifiers | 5.53 to 6.07 | 4.02 to 4.51 | 3.1 | four cache misses, and the hashes of the path and the key, computed twice |
+| HTTP and pushes | 4.55 to 5.43 | 4.03 to 4.66 | 0.35 | about 700 requests and 7,000 pushed receipts per second; a third is the kernel's, and a quarter the frameworks' |
+| driver | 3.38 to 3.42 | 2.34 to 2.60 | 0.15 | consensus and thread switches have about 0.9; the rest is spread over some 20 look-ups and copies |
+| look-ups | 0.64 to 0.81 | 0.46 to 0.51 | 0.06 | building the index, and copying the receipt |
+| **those together** | **14.5 to 15.0** | **10.9 to 12.3** | | |
+| ledger | 2.66 to 2.92 | 3.09 to 3.44 | 0.9 | see [ledger-scaling.md](ledger-scaling.md) |
+| network and decoders | 0.86 to 0.94 | 1.19 to 1.34 | 0.2 | [short paths](compact-batches.md) |
+| receipt store | 0.62 to 0.74 | 0.63 to 0.83 | 0.15 | the kernel has about half, which hides the faster sort |
+| all | 18.9 to 19.8 | 16.1 to 18.1 | | |
 
 **The first goal is missed.** The signatures and the HTTP threads are two thirds of what remains, and neither is in the mempool.
 
 `mempool_benchmark 500000 2000000` has 100,000 own transfers per second among 500,000. Its driver stages took 2.25 to 2.26 µs per own transfer before, and 1.45 to 1.54 after.
-With a third argument of 1, all 500,000 are the gateway's own, and the driver needs 0.59 to 0.70 cores. **Its limit is thus 720,000 to 850,000/s**, and still exists. The other threads of 8 cores are full before that.
+With a third argument of 1, all 500,000 are the gateway's own, and the driver needs 0.59 to 0.70 cores. **Its limit is thus 720,000 to 850,000/s**, and still exists. The other threads of 8 cores would be full at about 600,000/s.
 
 ## Each change alone
 
