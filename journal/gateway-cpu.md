@@ -11,9 +11,9 @@ Every transfer is the gateway's own, and the costs of blocks and requests are in
 
 | threads | 0.5.0 | now | roofline | what separates them |
 |---|--:|--:|--:|---|
-| verifiers | 5.53 to 6.07 | 4.02 to 4.51 | 3.1 | four cache misses, and the hashes of the path and the key, computed twice |
-| HTTP and pushes | 4.55 to 5.43 | 4.03 to 4.66 | 0.35 | about 700 requests and 7,000 pushed receipts per second; a third is the kernel's, and a quarter the frameworks' |
-| driver | 3.38 to 3.42 | 2.34 to 2.60 | 0.15 | consensus and thread switches have about 0.9; the rest is spread over some 20 look-ups and copies |
+| verifiers | 5.53 to 6.07 | 4.02 to 4.51 | 3 | four cache misses, and the hashes of the path and the key, computed twice |
+| HTTP and pushes | 4.60 to 5.43 | 4.03 to 4.66 | 0.35 | about 700 requests and 7,000 pushed receipts per second; a third is the kernel's, and a quarter the frameworks' |
+| driver | 3.38 to 3.42 | 2.34 to 2.60 | 0.15 | consensus and thread switches have about 0.7; the rest is spread over some 20 look-ups and copies |
 | look-ups | 0.64 to 0.81 | 0.46 to 0.51 | 0.06 | building the index, and copying the receipt |
 | **those together** | **14.5 to 15.0** | **10.9 to 12.3** | | |
 | ledger | 2.66 to 2.92 | 3.09 to 3.44 | 0.9 | see [ledger-scaling.md](ledger-scaling.md) |
