@@ -28,6 +28,8 @@ pub struct Timing {
     pub execution_ms: RangeInclusive<u64>,
     /// Time that each transaction adds to that.
     pub transaction_execution_ns: u64,
+    /// Time that each receipt adds to the hashing of the state after its block.
+    pub transaction_state_root_ns: u64,
     /// Time to verify the signature of one transaction in a group.
     pub transaction_signature_us: u64,
     /// Time to sync the log, and again to replace the signer file.
@@ -47,6 +49,7 @@ impl Timing {
             core_count: 4,
             execution_ms: 30..=60,
             transaction_execution_ns: 2000,
+            transaction_state_root_ns: 0,
             transaction_signature_us: 5,
             sync_ms: 2..=8,
             clock_skew_ms: 25,
