@@ -1,22 +1,28 @@
-//! Puts the parts of the seats' announcements in order, and follows one announcement per round.
+//! Puts the parts of the seats' announcements in order, and follows one announcement at a time.
 //!
 //! A part can overtake an earlier one, and can arrive while this node still executes the parent in the previous round.
 //! So each seat's parts for its highest round are buffered. Nothing here affects what a node signs.
 
 use std::collections::BTreeMap;
 
-use tilbury_types::{BlsPublicKey, MAX_BLOCK_BATCH_COUNT};
+use tilbury_types::{BlockId, BlsPublicKey, MAX_BLOCK_BATCH_COUNT};
 
 use crate::message::{Announcement, AnnouncementPart};
 use crate::quorum::RoundId;
 
-/// Maximum number of parts of one announcement. Each can cost the ledger a job. A proposer sends about ten.
+/// Maximum number of parts of one announcement. Each can cost the ledger a job. A proposer sends about twelve.
 pub const MAX_ANNOUNCEMENT_PART_COUNT: usize = 32;
 
-/// The parts of one seat for one round.
+/// Maximum number of announcements that a node follows in one round: that of the first seat, and that of a seat that
+/// replaces it. Each can keep the ledger busy, and so postpone the later backups.
+pub const MAX_FOLLOWED_ANNOUNCEMENT_COUNT: usize = 2;
+
+/// The parts of one seat for one round and parent.
 #[derive(Debug)]
 struct PartBuffer {
     round: RoundId,
+    parent: BlockId,
+    is_followed: bool,
     /// The parts that [`Announcements::take_next_part`] has not returned yet, by `first_index`.
     parts: BTreeMap<usize, Box<AnnouncementPart>>,
     /// The `first_index` of the next part to return.
@@ -28,8 +34,18 @@ struct PartBuffer {
 }
 
 impl PartBuffer {
-    fn new(round: RoundId) -> Self {
-        Self { round, parts: BTreeMap::new(), next_index: 0, part_count: 0, batch_count: 0, has_last_part: false }
+    /// Returns an empty buffer for the announcement of `part`.
+    fn new(part: &AnnouncementPart) -> Self {
+        Self {
+            round: part.round,
+            parent: part.content.parent,
+            is_followed: false,
+            parts: BTreeMap::new(),
+            next_index: 0,
+            part_count: 0,
+            batch_count: 0,
+            has_last_part: false,
+        }
     }
 
     fn insert_part(&mut self, mut part: Box<AnnouncementPart>) {
@@ -66,43 +82,54 @@ impl PartBuffer {
 pub(crate) struct Announcements {
     /// By the vote key of the seat.
     buffers: BTreeMap<BlsPublicKey, PartBuffer>,
-    /// The latest round in which this node has followed an announcement, and the vote key of its seat.
-    followed: Option<(RoundId, BlsPublicKey)>,
+    /// The round of each announcement that this node has followed, from its current round on.
+    followed_rounds: Vec<RoundId>,
 }
 
 impl Announcements {
-    /// Buffers `part` of the seat with `vote_key`. It replaces that seat's parts of an earlier round.
+    /// Buffers `part` of the seat with `vote_key`. It replaces that seat's parts of an earlier round. A first part also
+    /// replaces those for another parent, which the seat had expected to be certified.
     pub(crate) fn insert_part(&mut self, vote_key: BlsPublicKey, part: Box<AnnouncementPart>) {
-        let buffer = self.buffers.entry(vote_key).or_insert_with(|| PartBuffer::new(part.round));
-        if buffer.round < part.round {
-            *buffer = PartBuffer::new(part.round);
+        let buffer = self.buffers.entry(vote_key).or_insert_with(|| PartBuffer::new(&part));
+        let has_new_parent = part.first_index == 0 && part.content.parent != buffer.parent;
+        if buffer.round < part.round || (buffer.round == part.round && has_new_parent) {
+            *buffer = PartBuffer::new(&part);
         }
-        if buffer.round == part.round {
+        if buffer.round == part.round && buffer.parent == part.content.parent {
             buffer.insert_part(part);
         }
     }
 
-    /// Drops the parts of the rounds before `round`. Returns whether `round` has parts, and no followed announcement yet.
-    pub(crate) fn enter_round(&mut self, round: RoundId) -> bool {
+    pub(crate) fn drop_earlier_rounds(&mut self, round: RoundId) {
         self.buffers.retain(|_, buffer| buffer.round >= round);
-        self.followed.take_if(|(followed_round, _)| *followed_round != round);
-        self.followed.is_none() && self.buffers.values().any(|buffer| buffer.round == round)
+        self.followed_rounds.retain(|followed_round| *followed_round >= round);
     }
 
-    /// Returns the content of the first part that the seat with `vote_key` has sent for `round`.
+    /// Returns whether `round` has an announcement that was not followed, and this node may follow another one.
+    pub(crate) fn has_candidate(&self, round: RoundId) -> bool {
+        self.followed_rounds.iter().filter(|it| **it == round).count() < MAX_FOLLOWED_ANNOUNCEMENT_COUNT
+            && self.buffers.values().any(|buffer| buffer.round == round && buffer.parts.contains_key(&0))
+    }
+
+    /// Returns the round for which the seat with `vote_key` has sent a part, unless this node has left that round.
+    pub(crate) fn find_round(&self, vote_key: &BlsPublicKey) -> Option<RoundId> {
+        self.buffers.get(vote_key).map(|buffer| buffer.round)
+    }
+
+    /// Returns the content of the first part that the seat with `vote_key` has sent for `round`, unless it was followed.
     pub(crate) fn find_first_part(&self, round: RoundId, vote_key: &BlsPublicKey) -> Option<&Announcement> {
         let buffer = self.buffers.get(vote_key).filter(|buffer| buffer.round == round)?;
         buffer.parts.get(&0).map(|part| &part.content)
     }
 
-    /// Follows the seat with `vote_key` for the rest of `round`.
+    /// Follows the announcement for `round` of the seat with `vote_key`, instead of any other.
     pub(crate) fn follow_seat(&mut self, round: RoundId, vote_key: BlsPublicKey) {
-        self.followed = Some((round, vote_key));
+        self.followed_rounds.push(round);
+        self.buffers.iter_mut().for_each(|(key, buffer)| buffer.is_followed = *key == vote_key);
     }
 
-    /// Returns the part that continues the followed announcement, once it has arrived.
-    pub(crate) fn take_next_part(&mut self) -> Option<Box<AnnouncementPart>> {
-        let (round, vote_key) = self.followed.as_ref()?;
-        self.buffers.get_mut(vote_key).filter(|buffer| buffer.round == *round)?.take_next_part()
+    /// Returns the part that continues the followed announcement for `round`, once it has arrived.
+    pub(crate) fn take_next_part(&mut self, round: RoundId) -> Option<Box<AnnouncementPart>> {
+        self.buffers.values_mut().find(|buffer| buffer.is_followed && buffer.round == round)?.take_next_part()
     }
 }

@@ -82,7 +82,7 @@ pub struct AnnouncementPart {
     pub first_index: u16,
     /// Whether the round has started and the sender builds the block now. Only this part may name no batch.
     pub is_last: bool,
-    /// The part's batches. The attestations count only in the last part, and the other fields only in the first.
+    /// The part's batches. The attestations count only in the last part, and the operations only in the first.
     pub content: Announcement,
 }
 

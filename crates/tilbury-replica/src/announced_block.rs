@@ -63,7 +63,10 @@ impl AnnouncedBlock {
 
     /// Returns whether `part` follows the parts so far.
     pub(crate) fn is_continued_by(&self, part: &AnnouncementPart) -> bool {
-        part.round == self.round && usize::from(part.first_index) == self.batches.len() && !self.is_stopped
+        let template = &self.content.template;
+        (part.round, part.content.parent, part.content.proposer) == (self.round, template.parent, template.proposer)
+            && usize::from(part.first_index) == self.batches.len()
+            && !self.is_stopped
     }
 
     /// Appends the batches that `part` names. [`Self::receive_batches`] supplies them.
@@ -118,11 +121,11 @@ impl AnnouncedBlock {
         self.time.exposed_us += if self.has_last_part { duration_us } else { 0 };
     }
 
-    /// Records that the engine asks at `now_us` to execute `block`, whose hash is `hash`. Unless it is an ancestor or the
-    /// rival of one, its job executes the rest of the announced block or reverts it.
+    /// Records that the engine asks at `now_us` to execute `block`, whose hash is `hash`. Unless it is the parent, its job
+    /// executes the rest of the announced block or reverts it. A further part would revert that job in turn.
     pub(crate) fn record_block(&mut self, now_us: u64, hash: Hash, block: &Block) {
         let BlockContent { template, batches, operations } = &self.content;
-        if block.header.height <= template.parent.height || self.proposal.is_some() {
+        if hash == template.parent.hash || self.proposal.is_some() {
             return;
         }
         let digests = Vec::from_iter(batches.iter().map(|batch| batch.get_digest()));

@@ -15,6 +15,9 @@ use crate::{BlockContent, LedgerJob};
 /// The interval between two parts is the time until the slot, divided by this number. A ledger that executes 1.5 times as
 /// fast as the transactions arrive then finishes each part before the next, and the parts shrink towards the slot.
 const INTERVAL_DIVISOR: u64 = 3;
+/// Maximum time between two parts, as a fraction of the time from the first part to the slot. With longer ones the ledgers
+/// would idle early in the slot, and lack that time at its end.
+const MAX_INTERVAL_DIVISOR: u64 = 6;
 /// Minimum time between two parts. A shorter one would save less than the fixed cost of a part on every node.
 const MIN_INTERVAL_US: u64 = 12_000;
 /// The expected execution time from which batches are announced. Below it, the message costs more than it saves.
@@ -41,12 +44,14 @@ struct Draft {
     start_us: u64,
     /// The time of the next part before that, if there is one.
     due_us: Option<u64>,
+    max_interval_us: u64,
 }
 
 impl Draft {
     fn new(round: RoundId, template: BlockTemplate, start_us: u64, due_us: Option<u64>) -> Self {
         let content = BlockContent { template, batches: Vec::new(), operations: Vec::new() };
-        Self { round, content, sent_count: 0, start_us, due_us }
+        let max_interval_us = due_us.map_or(0, |due_us| start_us.saturating_sub(due_us) / MAX_INTERVAL_DIVISOR);
+        Self { round, content, sent_count: 0, start_us, due_us, max_interval_us }
     }
 
     fn has_template(&self, template: &BlockTemplate) -> bool {
@@ -67,9 +72,17 @@ pub(crate) struct Announcer {
 }
 
 impl Announcer {
-    /// Begins the block of `template`, which this node will propose in `round` at `start_us`. Its first part is due at once.
+    /// Begins or resumes the block of `template`, which this node will propose in `round` at `start_us`. A part is due at once.
     pub(crate) fn start_draft(&mut self, now_us: u64, round: RoundId, template: BlockTemplate, start_us: u64) {
-        self.draft = Some(Draft::new(round, template, start_us, Some(now_us)));
+        match &mut self.draft {
+            Some(draft) if draft.round == round && draft.has_template(&template) => draft.due_us = Some(now_us),
+            draft => *draft = Some(Draft::new(round, template, start_us, Some(now_us))),
+        }
+    }
+
+    /// Sends no further part before the slot. The draft is kept, because the sent parts cannot be withdrawn.
+    pub(crate) fn stop_draft(&mut self) {
+        self.draft.iter_mut().for_each(|draft| draft.due_us = None);
     }
 
     pub(crate) fn get_next_deadline_us(&self) -> Option<u64> {
@@ -80,7 +93,7 @@ impl Announcer {
     pub(crate) fn poll_part(&mut self, now_us: u64, mempool: &Mempool, ledger_time: &LedgerTime) -> Option<LedgerJob> {
         let draft = self.draft.as_mut().filter(|draft| draft.due_us.is_some_and(|due_us| due_us <= now_us))?;
         let remaining_us = draft.start_us.saturating_sub(now_us);
-        let interval_us = (remaining_us / INTERVAL_DIVISOR).max(MIN_INTERVAL_US);
+        let interval_us = (remaining_us / INTERVAL_DIVISOR).min(draft.max_interval_us).max(MIN_INTERVAL_US);
         draft.due_us = Some(now_us + interval_us).filter(|due_us| due_us + MIN_INTERVAL_US <= draft.start_us);
         let batches =
             mempool.select_batches_ahead(&draft.content.template.parent.hash, &draft.content.batches, remaining_us);

@@ -1,12 +1,14 @@
 //! The ledger's jobs that have not started. The driver gets one at a time, so that obsolete ones can be dropped.
 //!
-//! Jobs start in the order of their arrival, because each can depend on the earlier ones. Consensus bounds the number of
+//! Jobs start in the order of their arrival, because each can depend on the earlier ones. None depends on a
+//! state root that is hashed ahead. Consensus bounds the number of
 //! blocks for which jobs exist.
 
 use std::collections::VecDeque;
 
 use tilbury_mempool::LedgerLoad;
 use tilbury_types::Hash;
+use tilbury_types::mutation::{self, Mutation};
 
 use crate::LedgerJob;
 
@@ -19,7 +21,12 @@ pub(crate) struct LedgerQueue {
 
 impl LedgerQueue {
     pub(crate) fn push_job(&mut self, job: LedgerJob) {
-        self.waiting_jobs.push_back(job);
+        // The choice of a part takes under a millisecond and needs no state root, and all other nodes wait for it.
+        let is_overtaken = |waiting_job: &&LedgerJob| {
+            matches!(job, LedgerJob::Announce { .. }) && matches!(waiting_job, LedgerJob::PrepareStateRoot(_))
+        };
+        let overtaken_count = self.waiting_jobs.iter().rev().take_while(is_overtaken).count();
+        self.waiting_jobs.insert(self.waiting_jobs.len() - overtaken_count, job);
     }
 
     /// Removes the next job, unless the result of the previous one is outstanding.
@@ -35,6 +42,9 @@ impl LedgerQueue {
 
     /// Returns the highest load of any job. So a job's priority rises when an awaited one is queued behind it.
     pub(crate) fn get_load(&self) -> LedgerLoad {
+        if mutation::is_enabled(Mutation::RestoreRivalProposals) {
+            return LedgerLoad::Idle;
+        }
         self.waiting_jobs.iter().map(get_job_load).fold(self.running_load, LedgerLoad::max)
     }
 
@@ -58,5 +68,35 @@ fn get_job_load(job: &LedgerJob) -> LedgerLoad {
             LedgerLoad::Awaited
         }
         _ => LedgerLoad::Preparing,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_types::{BlockId, BlockTemplate, Height, PROTOCOL_VERSION_2, SeatIndex, Slot};
+
+    use super::*;
+    use crate::BlockContent;
+
+    #[test]
+    fn choice_of_a_part_overtakes_only_the_hashing_of_a_state() {
+        let parent = BlockId { height: Height(0), hash: Hash::ZERO };
+        let template = BlockTemplate {
+            protocol_version: PROTOCOL_VERSION_2,
+            parent,
+            slot: Slot(1),
+            source: parent,
+            proposer: SeatIndex(0),
+            attestations: Vec::new(),
+        };
+        let content = Box::new(BlockContent { template, batches: Vec::new(), operations: Vec::new() });
+        let mut queue = LedgerQueue::default();
+        queue.push_job(LedgerJob::RestoreBranch(Hash::ZERO));
+        queue.push_job(LedgerJob::PrepareStateRoot(Hash::ZERO));
+        queue.push_job(LedgerJob::Announce { content, is_last: false });
+        assert!(matches!(
+            queue.waiting_jobs.make_contiguous(),
+            [LedgerJob::RestoreBranch(_), LedgerJob::Announce { .. }, LedgerJob::PrepareStateRoot(_)]
+        ));
     }
 }

@@ -47,6 +47,8 @@ pub enum Mutation {
     VoteWithoutSignatures,
     /// A validator skips the transaction signatures of a block that a quorum has only acked.
     SkipSignaturesAfterAcks,
+    /// As in release 0.5.0, nothing executes before its slot or waits for the ledger, and no rival block is empty or cancelled.
+    RestoreRivalProposals,
     /// A validator signs no checkpoint after that of the first handoff.
     SkipLaterCheckpoints,
     /// The finality proof of a term's root is not on disk before that term's votes leave.

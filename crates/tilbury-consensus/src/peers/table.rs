@@ -80,12 +80,23 @@ impl Peers {
     }
 
     /// Records `status`. Returns whether it changes a rank or a late list.
-    pub(crate) fn record_status(&mut self, time: Time, own: OwnPace, key: NetworkKey, status: PeerStatus) -> bool {
+    ///
+    /// Slow executions do not make a peer late that `has_announced` its next block. All nodes have executed much of that,
+    /// and a backup's block would take longer than the slow peer's remainder.
+    pub(crate) fn record_status(
+        &mut self,
+        time: Time,
+        own: OwnPace,
+        key: NetworkKey,
+        status: PeerStatus,
+        has_announced: bool,
+    ) -> bool {
         let (now_us, silence_us) = (time.monotonic_us, self.timeouts.get_silence_us());
         let Some(peer) = self.peers.get_mut(&key) else { return false };
         peer.status_delay_ms = time.slot_clock_ms.wrapping_sub(status.clock_ms).cast_signed();
         // A proposer executes two blocks: the parent and its own.
-        let execution_delay_ms = 2 * u64::from(status.execution_ms.saturating_sub(own.execution_ms));
+        let execution_delay_ms =
+            if has_announced { 0 } else { 2 * u64::from(status.execution_ms.saturating_sub(own.execution_ms)) };
         let is_delayed = peer.status_delay_ms.unsigned_abs() + execution_delay_ms > self.timeouts.rank_us / 1000;
         let is_behind = status.stored_round.is_some() && status.stored_round < own.finished_round;
         let has_advanced =

@@ -12,7 +12,7 @@ mod starvation;
 mod state;
 
 pub(crate) use duties::{
-    Action, RoundView, find_first_seat, is_proposal_obsolete, list_contending_blocks, list_duties,
+    Action, RoundView, find_announcing_seat, find_first_seat, is_proposal_obsolete, list_contending_blocks, list_duties,
 };
 pub(crate) use forecast::predict_proposers;
 pub(crate) use proposals::{ProposalError, check_proposal};

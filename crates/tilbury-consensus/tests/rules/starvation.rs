@@ -1,4 +1,4 @@
-//! A seat whose download is starved yields its turn.
+//! A seat whose download or CPU is starved yields its turn.
 
 use tilbury_consensus::*;
 use tilbury_types::*;
@@ -52,4 +52,26 @@ fn seat_keeps_its_turn_after_a_short_wait_or_one_that_the_quorum_shares() {
 #[test]
 fn backup_that_withholds_batches_makes_no_seat_yield() {
     assert_eq!(start_second_round(4, 400, 200).0.find_proposal_time_ms(2), Some(2 * SLOT_MS));
+}
+
+#[test]
+fn seat_yields_if_it_still_executes_a_block_that_a_quorum_has_voted_for() {
+    let chain = build_chain(3);
+    for (execution_ms, is_attested, expected_ms) in
+        [(124, true, Some(4 * SLOT_MS)), (400, false, Some(4 * SLOT_MS)), (400, true, None)]
+    {
+        let mut node = TestNode::new(4);
+        node.follow_chain(&chain[..3]);
+        node.wait_until(3 * SLOT_MS);
+        node.is_held = |input| matches!(input, Input::BlockExecuted { .. });
+        node.send_proposal(chain[3].to_proposal(3, Some(chain[2].to_certificate(2))));
+        node.send_quorum(chain[3].to_certificate(3));
+        if is_attested {
+            node.send_quorum(chain[3].to_attestation());
+        }
+        node.wait_until(3 * SLOT_MS + execution_ms);
+        node.release_held_inputs();
+        node.wait_until(4 * SLOT_MS + 100);
+        assert_eq!(node.find_proposal_time_ms(4), expected_ms, "execution_ms {execution_ms}");
+    }
 }

@@ -39,7 +39,7 @@ impl Replica {
         }
     }
 
-    /// Handles a part of the announcement of the round's first seat.
+    /// Handles a part of the announcement that the engine follows.
     pub(super) fn receive_part(&mut self, part: &AnnouncementPart) {
         let max_weight = self.mempool.get_max_announced_weight();
         self.lookahead.receive_part(part, self.mempool.iterate_batches(), max_weight, &mut self.router);

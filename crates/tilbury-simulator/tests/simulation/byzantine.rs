@@ -42,7 +42,9 @@ fn lost_signatures_are_repeated_after_a_power_loss() {
 fn fourteen_prolonging_neighbours_delay_finality_within_the_limit() {
     let scenario = Scenario { handoff_count: 1, ..NamedScenario::find("prolonging-neighbours").unwrap().build(15) };
     let report = run_passing_scenario(&scenario);
-    assert!(report.fallback_round_count > 0 && report.max_stall_ms > 2000, "{report}");
+    // The attack has had its effect: without it, no slot is lost and the p99 is below 2 s.
+    let is_delayed = report.block_count < report.slot_count && report.latency_ms.compute_percentile(99) > 3000;
+    assert!(report.fallback_round_count > 0 && is_delayed, "{report}");
 }
 
 #[test]

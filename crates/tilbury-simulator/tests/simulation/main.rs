@@ -9,6 +9,7 @@ mod data_path;
 mod election_limits;
 mod failure_cases;
 mod false_sources;
+mod faulty_proposers;
 mod late_votes;
 mod lost_disks;
 mod named_scenarios;

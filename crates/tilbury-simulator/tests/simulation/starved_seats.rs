@@ -35,3 +35,34 @@ fn overloaded_ledgers_keep_p4_with_withheld_proposals() {
     let report = run_with_faulty_seats(FaultKind::WithholdProposals);
     assert!(report.refused_count > 0 && report.max_stall_ms <= 8000, "{report}");
 }
+
+/// The signatures of a block take almost as long as its execution, on the same core.
+fn build_scenario_with_costly_signatures(seed: u64) -> Scenario {
+    let mut scenario = build_scenario(seed);
+    scenario.timing.transaction_execution_ns = 120_000;
+    scenario.timing.transaction_signature_us = 100;
+    scenario
+}
+
+#[test]
+fn overloaded_ledgers_keep_p4_beside_overloaded_verifiers() {
+    let report = run_passing_scenario(&build_scenario_with_costly_signatures(0));
+    assert!(report.refused_count > 0 && report.max_stall_ms <= 3000, "{report}");
+}
+
+#[cfg(tilbury_mutations)]
+mod mutations {
+    use tilbury_simulator::Violation;
+    use tilbury_types::mutation::Mutation;
+
+    use super::*;
+    use crate::assert_detected;
+
+    #[test]
+    fn detects_stall_by_rival_proposals() {
+        let is_stall = |violation: &Violation| matches!(violation, Violation::FinalityStalled { .. });
+        let configure_scenario =
+            |scenario: &mut Scenario| *scenario = build_scenario_with_costly_signatures(scenario.seed);
+        assert_detected(Mutation::RestoreRivalProposals, configure_scenario, is_stall);
+    }
+}

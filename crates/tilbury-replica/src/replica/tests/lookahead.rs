@@ -126,6 +126,20 @@ fn proposal_waits_for_one_part_whose_time_counts_only_if_it_continues_that_part(
 }
 
 #[test]
+fn no_part_follows_the_execution_of_a_rival_of_the_parent() {
+    for (is_parent, expected_counts) in [(true, &[12, 15][..]), (false, &[12])] {
+        let mut harness = Harness::new(100);
+        receive_batches(&mut harness, 0..15);
+        announce_part(&mut harness, 0, 0..15);
+        let parent = build_template(&harness).parent;
+        let mut block = harness.get_block(1).stored.block.clone();
+        block.header.height = parent.height;
+        harness.replica.lookahead.record_block(0, if is_parent { parent.hash } else { Hash::ZERO }, &block, &[]);
+        assert_eq!(complete_parts(&mut harness), expected_counts);
+    }
+}
+
+#[test]
 fn peer_of_release_0_5_0_gets_one_whole_announcement_and_any_other_peer_each_batch_once() {
     let mut harness = Harness::new(100);
     for (index, version) in [PeerVersion(5), PeerVersion::LATEST].into_iter().enumerate() {
