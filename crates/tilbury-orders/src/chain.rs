@@ -183,16 +183,10 @@ pub struct Account {
     pub gateway_count: usize,
 }
 
-/// The chain as one account sees it: through gateways, through the npm package, or in the model-based test.
-pub trait Chain: Sync {
+/// The proven receipts of one account.
+pub trait ReceiptSource: Sync {
     /// The error of a run.
     type Error: RunError;
-
-    /// Returns what does not change during a run.
-    fn get_account_settings(&self) -> &Account;
-
-    /// Returns the Unix time of the local clock. It decides when to stop trying, and never a result.
-    fn get_local_time_ms(&self) -> u64;
 
     /// Returns the latest audit that the payer has.
     fn get_audit(&self) -> Arc<Audit>;
@@ -200,19 +194,28 @@ pub trait Chain: Sync {
     /// Returns an audit that includes every block which is final now, and makes it the latest one.
     fn fetch_settled_audit(&self) -> impl Future<Output = Result<Arc<Audit>, Self::Error>> + Send;
 
-    /// Returns the part with the key `key_id`. With `is_thorough`, it asks every gateway and its archive.
-    fn find_part(
-        &self,
-        key_id: &KeyId,
-        is_thorough: bool,
-    ) -> impl Future<Output = Result<Option<Part>, Self::Error>> + Send;
-
     /// Returns the account's receipts from `first_sequence` on, up to `last_sequence` at most.
     fn fetch_receipts(
         &self,
         first_sequence: u64,
         last_sequence: u64,
     ) -> impl Future<Output = Result<ReceiptPage, Self::Error>> + Send;
+}
+
+/// The chain as one account sees it: through gateways, through the npm package, or in the model-based test.
+pub trait Chain: ReceiptSource {
+    /// Returns what does not change during a run.
+    fn get_account_settings(&self) -> &Account;
+
+    /// Returns the Unix time of the local clock. It decides when to stop trying, and never a result.
+    fn get_local_time_ms(&self) -> u64;
+
+    /// Returns the part with the key `key_id`. With `is_thorough`, it asks every gateway and its archive.
+    fn find_part(
+        &self,
+        key_id: &KeyId,
+        is_thorough: bool,
+    ) -> impl Future<Output = Result<Option<Part>, Self::Error>> + Send;
 
     /// Sends `submission` until it has a result, first to the gateway at `gateway_index`.
     fn submit_part(&self, submission: Submission, gateway_index: usize) -> impl Future<Output = AttemptResult> + Send;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tilbury_types::{Height, KeyId, MAX_OFFLINE_VALIDITY_MS, MAX_VALIDITY_MS, TransactionBody};
 
-use crate::chain::{Audit, Chain, FinalReceipt, Part, ReceiptPage};
+use crate::chain::{Audit, Chain, FinalReceipt, Part, ReceiptPage, ReceiptSource};
 use crate::error::OrderError;
 use crate::guard::Guard;
 
@@ -44,7 +44,7 @@ fn describe_gap(sequence: u64) -> OrderError {
 }
 
 /// Returns a sequence number below which every receipt precedes `start_ms`. The account has `receipt_count` receipts.
-pub(crate) async fn find_first_sequence<C: Chain>(
+pub(crate) async fn find_first_sequence<C: ReceiptSource>(
     chain: &C,
     start_ms: u64,
     receipt_count: u64,
@@ -72,7 +72,7 @@ pub(crate) async fn find_first_sequence<C: Chain>(
     Ok(first_sequence)
 }
 
-impl<'a, C: Chain> ReceiptScan<'a, C> {
+impl<'a, C: ReceiptSource> ReceiptScan<'a, C> {
     /// Waits for a final block after `range`. `first_sequence` is a lower bound of the receipts of interest, if one is known.
     pub async fn start(chain: &'a C, range: TimeRange, first_sequence: Option<u64>) -> Result<Self, C::Error> {
         let mut audit = chain.get_audit();
@@ -110,16 +110,6 @@ impl<'a, C: Chain> ReceiptScan<'a, C> {
         Ok(self.page.pop_front().filter(|receipt| receipt.timestamp_ms <= self.end_ms))
     }
 
-    /// Returns the next part with the key `key_id`, or `None` if the range has no such part.
-    pub async fn find_keyed_part(&mut self, key_id: &KeyId) -> Result<Option<Part>, C::Error> {
-        let account = self.chain.get_account_settings();
-        let prefix = key_id.compute_receipt_prefix(&account.chain_id, &account.address);
-        let get_leg_count = |receipt: &FinalReceipt| {
-            Some(receipt.parse_id()).filter(|it| it.prefix == prefix).map(|it| usize::from(it.leg_count))
-        };
-        self.find_part(get_leg_count).await
-    }
-
     /// Returns the next part for whose first receipt `get_leg_count` has a result, or `None` if the range has no such part.
     pub async fn find_part(
         &mut self,
@@ -135,5 +125,17 @@ impl<'a, C: Chain> ReceiptScan<'a, C> {
             return Ok(Some(receipts.into()));
         }
         Ok(None)
+    }
+}
+
+impl<C: Chain> ReceiptScan<'_, C> {
+    /// Returns the next part with the key `key_id`, or `None` if the range has no such part.
+    pub async fn find_keyed_part(&mut self, key_id: &KeyId) -> Result<Option<Part>, C::Error> {
+        let account = self.chain.get_account_settings();
+        let prefix = key_id.compute_receipt_prefix(&account.chain_id, &account.address);
+        let get_leg_count = |receipt: &FinalReceipt| {
+            Some(receipt.parse_id()).filter(|it| it.prefix == prefix).map(|it| usize::from(it.leg_count))
+        };
+        self.find_part(get_leg_count).await
     }
 }

@@ -20,7 +20,7 @@ mod recent_keys;
 mod refund_record;
 mod state;
 
-pub use chain::{Account, AttemptResult, Audit, Chain, FinalReceipt, Part, ReceiptPage, Submission};
+pub use chain::{Account, AttemptResult, Audit, Chain, FinalReceipt, Part, ReceiptPage, ReceiptSource, Submission};
 pub use engine::{Order, PartBuilder, PartPlan, Run};
 pub use error::{IdError, OrderError, RunError};
 pub use expiry::{ReceiptScan, TimeRange};

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::future::try_join_all;
 use tilbury_api::{ControlsView, describe_amount, format_amount, paths};
 use tilbury_client::{ClientError, QueryClient};
-use tilbury_orders::Chain;
+use tilbury_orders::ReceiptSource;
 use tilbury_types::{
     AccountRecord, Address, Amount, AssetFees, AssetId, AssetRecord, Compound, GovernanceAction, GovernanceState, Leg,
     MAX_LEG_COUNT, ProtocolRules,

@@ -18,7 +18,7 @@ pub(crate) const OTHER_COLLECTIONS: [&str; 2] = ["authorizations", "exchanges"];
 pub(crate) struct Cancellation {
     /// The asset of the fee.
     asset: String,
-    /// The time after which this request's transactions cannot execute.
+    /// The order's deadline, which release 0.5.0 required. It has no effect, because an order can be cancelled after it.
     deadline: Option<String>,
 }
 
@@ -38,8 +38,8 @@ pub(crate) async fn put_cancellation(
     Path(key): Path<String>,
     Body(Cancellation { asset, deadline }): Body<Cancellation>,
 ) -> Result<Json<Outcome>> {
-    let options = parse_options(deadline.as_deref())?;
-    match client.cancel_order(check_key(&key)?, resolve_asset(&client, &asset).await?, options).await {
+    parse_options(deadline.as_deref())?;
+    match client.cancel_order(check_key(&key)?, resolve_asset(&client, &asset).await?).await {
         Ok(receipt) => Outcome::describe_order(&client, &receipt, None).await,
         Err(error) => Outcome::describe_error(&client, error).await,
     }

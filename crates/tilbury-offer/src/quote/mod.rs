@@ -52,7 +52,7 @@ pub enum QuoteError {
     )]
     #[strum(serialize = "conflict")]
     OtherKey,
-    /// The order's key has this receipt, and no gateway proves that it belongs to this quote.
+    /// The order's key has this receipt, and the dealer's receipts prove that it is not of this quote.
     #[error("another quote has already executed this order, with the customer's transaction {0} and the result {1}")]
     #[strum(serialize = "conflict")]
     OtherQuote(TransactionId, tilbury_types::ResultCode),

@@ -45,6 +45,13 @@ pub enum PayError {
         Vec::from_iter(.0.iter().map(|(line, id)| format!("line {line} may already be paid by {id}"))).join(", ")
     )]
     PossibleRepeat(BTreeMap<u64, TransactionId>),
+    /// The customer has this receipt of the order, and this prevents the proof of which quote has yielded it.
+    #[error(
+        "the order has executed with the customer's transaction {0}, so no further quote can. No gateway proves whether that \
+         was this quote: {1}"
+    )]
+    #[strum(serialize = "missing_receipts")]
+    UnprovenQuote(TransactionId, String),
     /// The order needs a permanent key with this price.
     #[error(
         "an ID that is no UUIDv7 is remembered for ever, which costs {0} in addition to the fee; use a UUIDv7, or pass \
@@ -99,7 +106,8 @@ pub enum PayError {
     #[error(
         "no gateway serves a receipt of line {0}, and this release cannot submit its transaction: the file has expired, \
          another run has used its idempotency key, or an earlier release has built it and the account has changed \
-         over. That does not prove that the line is unpaid. Build it again with --unsigned, under the same ID"
+         over. That does not prove that the line is unpaid. Build it again with --unsigned under the same ID, or, if that \
+         ID is of an earlier release, check the account's statement"
     )]
     OutdatedFile(u64),
     /// The chain has this protocol version, under which only release 0.5.0 can pay a name.
@@ -163,7 +171,8 @@ impl PayError {
 
     /// Returns whether a transaction can be in flight, or there is a sign that the order has executed.
     pub fn is_unresolved(&self) -> bool {
-        matches!(self, Self::Unresolved(..)) || self.get_order_error().is_some_and(OrderError::is_unresolved)
+        matches!(self, Self::Unresolved(..) | Self::UnprovenQuote(..))
+            || self.get_order_error().is_some_and(OrderError::is_unresolved)
     }
 }
 

@@ -4,6 +4,7 @@
 //! their transaction. Everything here that remembers a key merely saves a fee or a request.
 
 mod follower;
+mod foreign_account;
 mod lookup;
 mod packer;
 mod queries;
@@ -13,9 +14,9 @@ mod tracker;
 
 use std::sync::Arc;
 
-use tilbury_client::{ClientError, GatewayPool, QueryClient, ReceiptsResult, get_unix_time_ms};
+use tilbury_client::{ClientError, GatewayPool, QueryClient, get_unix_time_ms};
 use tilbury_light::LightClient;
-use tilbury_orders::{Account, AttemptResult, Audit, Chain, FinalReceipt, Part, Progress, ReceiptPage, Submission};
+use tilbury_orders::{Account, AttemptResult, Audit, Chain, Part, Progress, ReceiptPage, ReceiptSource, Submission};
 use tilbury_types::{Address, Authorization, GovernanceState, KeyId, ReceiptPrefix, TransactionId};
 use tokio::sync::{Semaphore, mpsc};
 
@@ -185,16 +186,8 @@ impl Payer {
     }
 }
 
-impl Chain for Payer {
+impl ReceiptSource for Payer {
     type Error = PayError;
-
-    fn get_account_settings(&self) -> &Account {
-        &self.0.account
-    }
-
-    fn get_local_time_ms(&self) -> u64 {
-        get_unix_time_ms()
-    }
 
     fn get_audit(&self) -> Arc<Audit> {
         self.0.view.read().audit.clone()
@@ -202,6 +195,20 @@ impl Chain for Payer {
 
     async fn fetch_settled_audit(&self) -> Result<Arc<Audit>, PayError> {
         Ok(self.join_audit_poll().await?)
+    }
+
+    async fn fetch_receipts(&self, first_sequence: u64, last_sequence: u64) -> Result<ReceiptPage, PayError> {
+        self.fetch_outgoing_receipts(self.0.account.address, first_sequence, last_sequence).await
+    }
+}
+
+impl Chain for Payer {
+    fn get_account_settings(&self) -> &Account {
+        &self.0.account
+    }
+
+    fn get_local_time_ms(&self) -> u64 {
+        get_unix_time_ms()
     }
 
     async fn find_part(&self, key_id: &KeyId, is_thorough: bool) -> Result<Option<Part>, PayError> {
@@ -214,19 +221,6 @@ impl Chain for Payer {
             return Ok(None);
         }
         Ok(Box::pin(self.search_part(&self.0.account.address, key_id)).await?)
-    }
-
-    async fn fetch_receipts(&self, first_sequence: u64, last_sequence: u64) -> Result<ReceiptPage, PayError> {
-        let stream = tilbury_api::ReceiptStream::Outgoing { address: self.0.account.address };
-        let query = |mut client: QueryClient| async move {
-            (client.fetch_reachable_receipts(stream, first_sequence, Some(last_sequence)).await, client)
-        };
-        Ok(match self.run_order_query(query).await? {
-            ReceiptsResult::Page(blocks) => {
-                ReceiptPage::Receipts(blocks.iter().flat_map(FinalReceipt::iterate_verified).collect())
-            }
-            ReceiptsResult::Pruned { first_retained_sequence } => ReceiptPage::Pruned { first_retained_sequence },
-        })
     }
 
     async fn submit_part(&self, submission: Submission, gateway_index: usize) -> AttemptResult {

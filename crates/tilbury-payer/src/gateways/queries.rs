@@ -1,7 +1,7 @@
 //! Requests for single proofs. Each uses a copy of the trusted state, so that they can run at the same time.
 
-use tilbury_client::{ClientError, GatewayError, QueryClient, Search, SearchScope};
-use tilbury_orders::{Chain, FinalReceipt, OrderError, Part};
+use tilbury_client::{ClientError, GatewayError, QueryClient, ReceiptsResult, Search, SearchScope};
+use tilbury_orders::{FinalReceipt, OrderError, Part, ReceiptPage, ReceiptSource};
 use tilbury_types::{Address, Height, KeyId, TransactionBody, TransactionId};
 use tokio::sync::Semaphore;
 
@@ -74,6 +74,25 @@ impl Payer {
         Ok(receipts.map(|receipts| receipts.get_pages().iter().flat_map(FinalReceipt::iterate_verified).collect()))
     }
 
+    /// As [`ReceiptSource::fetch_receipts`], for the account `address`.
+    pub(super) async fn fetch_outgoing_receipts(
+        &self,
+        address: Address,
+        first_sequence: u64,
+        last_sequence: u64,
+    ) -> Result<ReceiptPage, PayError> {
+        let stream = tilbury_api::ReceiptStream::Outgoing { address };
+        let query = |mut client: QueryClient| async move {
+            (client.fetch_reachable_receipts(stream, first_sequence, Some(last_sequence)).await, client)
+        };
+        Ok(match self.run_order_query(query).await? {
+            ReceiptsResult::Page(blocks) => {
+                ReceiptPage::Receipts(blocks.iter().flat_map(FinalReceipt::iterate_verified).collect())
+            }
+            ReceiptsResult::Pruned { first_retained_sequence } => ReceiptPage::Pruned { first_retained_sequence },
+        })
+    }
+
     /// Returns the receipt `id` of any sender, if a gateway has it in the blocks that the payer has verified.
     pub(crate) async fn search_receipt(&self, id: &TransactionId) -> Result<Option<FinalReceipt>, ClientError> {
         let query =
@@ -93,7 +112,7 @@ impl Payer {
         while receipts.len() < leg_count {
             let last_sequence = first_sequence + leg_count as u64 - 1;
             match self.fetch_receipts(first_sequence + receipts.len() as u64, last_sequence).await? {
-                tilbury_orders::ReceiptPage::Receipts(page) if !page.is_empty() => receipts.extend(page),
+                ReceiptPage::Receipts(page) if !page.is_empty() => receipts.extend(page),
                 _ => return Err(PayError::Order(OrderError::KeyUsed)),
             }
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tilbury_api::ErrorCode;
 use tilbury_client::{Refusal, RefusalReason, Submitter, SubmitterConfig, get_unix_time_ms};
-use tilbury_orders::{AttemptResult, Chain};
+use tilbury_orders::{AttemptResult, ReceiptSource};
 use tilbury_types::{Action, ProtocolRules, Transaction, TransactionId};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use tilbury_orders::{Audit, Chain, Changeover, FinalReceipt, KeyDigest, OrderError, ReceiptPage};
+use tilbury_orders::{Audit, Chain, Changeover, FinalReceipt, KeyDigest, OrderError, ReceiptPage, ReceiptSource};
 use tilbury_types::{
     Address, AssetId, CHANGEOVER_NAME, ChainId, Height, KeyId, KeyedReceiptId, Leg, MAX_KEY_LIFETIME_S,
     MAX_VALIDITY_MS, ProtocolRules, ReceiptDetail, Reference, ResultCode, TransactionId,

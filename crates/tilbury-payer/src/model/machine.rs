@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use tilbury_orders::{
     Account, AttemptResult, Audit, Chain, EarlierOrders, Order, Part, PartBuilder, PartPlan, Progress, ReceiptPage,
-    RowResult, Run, Submission,
+    ReceiptSource, RowResult, Run, Submission,
 };
 use tilbury_types::{Action, Compound, Instruction, KeyId, KeyedReceiptId, Leg, Transaction};
 
@@ -116,16 +116,8 @@ impl PartBuilder<PayError> for Builder<'_> {
     }
 }
 
-impl Chain for Machine {
+impl ReceiptSource for Machine {
     type Error = PayError;
-
-    fn get_account_settings(&self) -> &Account {
-        &self.account
-    }
-
-    fn get_local_time_ms(&self) -> u64 {
-        self.network.lock().time_ms.saturating_add_signed(self.clock_offset_ms)
-    }
 
     fn get_audit(&self) -> Arc<Audit> {
         self.audit.lock().clone()
@@ -144,13 +136,6 @@ impl Chain for Machine {
         Ok(audit.clone())
     }
 
-    async fn find_part(&self, key_id: &KeyId, _: bool) -> Result<Option<Part>, PayError> {
-        yield_step().await;
-        let mut network = self.network.lock();
-        let part = network.find_part(key_id.compute_receipt_prefix(&self.account.chain_id, &self.account.address));
-        Ok(part.filter(|_| !network.hides_keys && !network.draw_fault()))
-    }
-
     async fn fetch_receipts(&self, first_sequence: u64, last_sequence: u64) -> Result<ReceiptPage, PayError> {
         yield_step().await;
         let mut network = self.network.lock();
@@ -165,6 +150,23 @@ impl Chain for Machine {
         }
         let length = network.random.random_range(1..=last_sequence - first_sequence + 1) as usize;
         Ok(ReceiptPage::Receipts(network.receipts[first_sequence as usize - 1..][..length].to_vec()))
+    }
+}
+
+impl Chain for Machine {
+    fn get_account_settings(&self) -> &Account {
+        &self.account
+    }
+
+    fn get_local_time_ms(&self) -> u64 {
+        self.network.lock().time_ms.saturating_add_signed(self.clock_offset_ms)
+    }
+
+    async fn find_part(&self, key_id: &KeyId, _: bool) -> Result<Option<Part>, PayError> {
+        yield_step().await;
+        let mut network = self.network.lock();
+        let part = network.find_part(key_id.compute_receipt_prefix(&self.account.chain_id, &self.account.address));
+        Ok(part.filter(|_| !network.hides_keys && !network.draw_fault()))
     }
 
     async fn submit_part(&self, submission: Submission, _: usize) -> AttemptResult {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use futures_util::{StreamExt, TryStreamExt};
 use tilbury_orders::{
-    Chain, Conflict, Order, OrderId, Progress, ReceiptPage, RowResult, Run, RunError, has_opaque_receipt,
+    Chain, Conflict, Order, OrderId, Progress, ReceiptPage, ReceiptSource, RowResult, Run, RunError, has_opaque_receipt,
 };
 use tilbury_types::{Amount, Leg, ProtocolRules, ResultCode};
 

@@ -1,6 +1,6 @@
 //! Turns the due rows of an order into its next transaction.
 
-use tilbury_orders::{Chain, IdError, OrderError, PartBuilder, PartPlan, Submission};
+use tilbury_orders::{IdError, OrderError, PartBuilder, PartPlan, ReceiptSource, Submission};
 use tilbury_types::{
     Action, Compound, IdempotencyKey, KeyId, Leg, MAX_COMPOUND_SIZE, MAX_HOLD_LIFETIME_S, ProtocolRules, Transaction,
     TransactionBody, decode, encode,

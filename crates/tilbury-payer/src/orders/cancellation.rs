@@ -3,7 +3,8 @@
 //! A cancellation uses the order's next key. No payer signs a part after it, so the order's result is then final.
 
 use tilbury_orders::{
-    Chain, FinalReceipt, IdError, OrderError, OrderId, Part, PartBuilder, PartPlan, RowResult, Run, Submission,
+    Chain, FinalReceipt, IdError, OrderError, OrderId, Part, PartBuilder, PartPlan, ReceiptSource, RowResult, Run,
+    Submission,
 };
 use tilbury_types::{AssetId, Leg, MAX_OFFLINE_VALIDITY_MS, ResultCode, STAKING_ASSET};
 
@@ -98,15 +99,10 @@ impl Payer {
     ///
     /// # Errors
     /// As [`Self::execute_order`].
-    pub async fn cancel_order(
-        &self,
-        id: &str,
-        fee_asset: AssetId,
-        options: OrderOptions,
-    ) -> Result<FinalReceipt, PayError> {
+    pub async fn cancel_order(&self, id: &str, fee_asset: AssetId) -> Result<FinalReceipt, PayError> {
         let id = OrderId::parse(id);
         let legs = [Leg::Cancel { fee_asset }];
-        let mut run = Run::new(self, options.build_order(&id, &legs));
+        let mut run = Run::new(self, OrderOptions::default().build_order(&id, &legs));
         run.read_parts(false).await?;
         if let Some(receipt) = find_final_receipt(&id, run.get_parts())? {
             return Ok(receipt);

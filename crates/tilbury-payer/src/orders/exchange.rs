@@ -2,7 +2,10 @@
 
 use tilbury_client::ClientError;
 use tilbury_offer::{LegRole, Quote, QuoteError, QuoteTerms, QuoteView};
-use tilbury_orders::{Chain, Order, OrderError, OrderId, PartBuilder, PartPlan, RunError, Submission, TimeRange};
+use tilbury_orders::{
+    Chain, FinalReceipt, Order, OrderError, OrderId, PartBuilder, PartPlan, ReceiptSource, RunError, Submission,
+    TimeRange,
+};
 use tilbury_types::{Address, Amount, Height, Leg, ProtocolRules, ResultCode, TransactionId, Transfer};
 
 use super::OrderOptions;
@@ -108,6 +111,22 @@ impl Payer {
         Ok((quote, view))
     }
 
+    /// Returns the receipt of the payout of `quote` in the block of the customer's `receipt`. `None` proves that there is none.
+    async fn prove_payout(&self, quote: &Quote, receipt: &FinalReceipt) -> Result<Option<FinalReceipt>, PayError> {
+        let body = quote.build_body();
+        let range = TimeRange::from_body(&body);
+        if !(range.start_ms..=range.end_ms).contains(&receipt.timestamp_ms) {
+            return Ok(None);
+        }
+        if let Some(payout) = self.find_leg_receipt(&body, 0, receipt.height).await? {
+            return Ok(Some(payout));
+        }
+        // A denial does not show that another quote has executed.
+        let scan = Box::pin(self.scan_block(quote.get_dealer(), quote.compute_id(), receipt.timestamp_ms)).await;
+        let payout = scan.map_err(|cause| PayError::UnprovenQuote(receipt.receipt.id, cause.to_string()))?;
+        Ok(payout.filter(|it| !it.receipt.code.is_refusal()))
+    }
+
     /// Executes `quote` with this account as its customer, unless its order has executed. Before signing, it passes every
     /// leg and the current fees to `confirm_quote`, if there is one, which returns whether to continue.
     ///
@@ -138,8 +157,8 @@ impl Payer {
         let mut first_id = part[0].receipt.id;
         // Another quote can give the customer the same receipts. Without a payout, those are all of its transfers.
         if terms.payout.is_some() {
-            let payout = self.find_leg_receipt(&quote.build_body(), 0, cause.height).await;
-            let payout = payout.map_err(|error| PayError::from(error).mark_unresolved(Some(first_id)))?;
+            let payout =
+                self.prove_payout(quote, &cause).await.map_err(|error| error.mark_unresolved(Some(first_id)))?;
             let payout = payout.ok_or(QuoteError::OtherQuote(cause.receipt.id, cause.receipt.code))?;
             first_id = payout.receipt.id;
             if cause.receipt.code == ResultCode::ABORTED {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use tilbury_api::{LookupRequest, TransactionState, paths};
 use tilbury_client::{ClientError, HoldRequest, HoldState, HoldStatus, QueryClient, Search, limit_response_time};
-use tilbury_orders::{Chain, FinalReceipt, Order, OrderError, OrderId, ReceiptScan, RunError, TimeRange};
+use tilbury_orders::{FinalReceipt, Order, OrderError, OrderId, ReceiptScan, ReceiptSource, RunError, TimeRange};
 use tilbury_types::{
     Address, Amount, Capture, Height, Hold, HoldId, Leg, MAX_KEY_LIFETIME_S, ResultCode, ShortBytes, compute_hash_lock,
     encode,

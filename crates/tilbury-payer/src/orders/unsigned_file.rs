@@ -1,6 +1,6 @@
 //! Builds the transactions that offline signers sign.
 
-use tilbury_orders::Chain;
+use tilbury_orders::ReceiptSource;
 use tilbury_types::{Compound, Instruction, MAX_OFFLINE_VALIDITY_MS, ProtocolRules, TransactionId, to_changeover_salt};
 
 use super::batch::{Batch, BatchOptions};

@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use futures_channel::oneshot;
 use serde::Serialize;
 use tilbury_orders::{
-    Account, AttemptResult, Audit, Chain, FinalReceipt, OrderError, Part, Progress, ReceiptPage, Submission,
+    Account, AttemptResult, Audit, Chain, FinalReceipt, OrderError, Part, Progress, ReceiptPage, ReceiptSource,
+    Submission,
 };
 use tilbury_types::{Height, KeyId, KeyedReceiptId, TransactionId};
 
@@ -117,16 +118,8 @@ impl PaymentChain {
     }
 }
 
-impl Chain for PaymentChain {
+impl ReceiptSource for PaymentChain {
     type Error = OrderError;
-
-    fn get_account_settings(&self) -> &Account {
-        &self.host.account
-    }
-
-    fn get_local_time_ms(&self) -> u64 {
-        self.host.lock_state().time_ms
-    }
 
     fn get_audit(&self) -> Arc<Audit> {
         self.host.lock_state().audit.clone()
@@ -142,12 +135,6 @@ impl Chain for PaymentChain {
         Ok(state.audit.clone())
     }
 
-    async fn find_part(&self, key_id: &KeyId, is_thorough: bool) -> Result<Option<Part>, OrderError> {
-        let prefix = key_id.compute_receipt_prefix(&self.host.account.chain_id, &self.host.account.address);
-        let id = KeyedReceiptId { prefix, deadline_s: 0, leg_count: 0, leg_index: 0 }.to_id();
-        self.request_part(Request::Key { id, is_thorough }, true).await
-    }
-
     async fn fetch_receipts(&self, first_sequence: u64, last_sequence: u64) -> Result<ReceiptPage, OrderError> {
         match self.host.send_request(Request::Receipts { from_sequence: first_sequence }).await {
             Answer::Receipts(mut receipts) => {
@@ -157,6 +144,22 @@ impl Chain for PaymentChain {
             Answer::Pruned => Ok(ReceiptPage::Pruned { first_retained_sequence: first_sequence + 1 }),
             _ => Err(OrderError::TimedOut),
         }
+    }
+}
+
+impl Chain for PaymentChain {
+    fn get_account_settings(&self) -> &Account {
+        &self.host.account
+    }
+
+    fn get_local_time_ms(&self) -> u64 {
+        self.host.lock_state().time_ms
+    }
+
+    async fn find_part(&self, key_id: &KeyId, is_thorough: bool) -> Result<Option<Part>, OrderError> {
+        let prefix = key_id.compute_receipt_prefix(&self.host.account.chain_id, &self.host.account.address);
+        let id = KeyedReceiptId { prefix, deadline_s: 0, leg_count: 0, leg_index: 0 }.to_id();
+        self.request_part(Request::Key { id, is_thorough }, true).await
     }
 
     async fn submit_part(&self, submission: Submission, _: usize) -> AttemptResult {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tilbury_orders::{
-    Chain, EarlierOrders, Order, OrderError, OrderId, PartBuilder, PartPlan, ReceiptScan, Run, Submission, TimeRange,
+    Chain, EarlierOrders, Order, OrderError, OrderId, PartBuilder, PartPlan, ReceiptScan, ReceiptSource, Run,
+    Submission, TimeRange,
 };
 use tilbury_types::{
     Action, Address, IdempotencyKey, Leg, MIN_PERMANENT_DEADLINE_S, ResultCode, Transaction, TransactionId, decode,

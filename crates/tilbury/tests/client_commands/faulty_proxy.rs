@@ -23,6 +23,8 @@ pub(crate) enum ProxyFault {
     InterruptedGovernance,
     /// Denies the terms receipt of each hold, as a gateway that has pruned it does.
     PrunedTerms,
+    /// Denies each receipt that is requested with its transaction, as that of a quote's payout is.
+    DeniedLegs,
     /// Knows no key in its look-up of one, and only later blocks, as a gateway whose receipts are in the archive.
     ArchivedKeys,
     /// As [`Self::ArchivedKeys`], and proves no key either.
@@ -170,6 +172,12 @@ impl Shared {
                 ProxyFault::InterruptedGovernance if bytes.starts_with(b"GET /v1/proofs/governance") => {
                     self.is_repaired.store(true, Ordering::SeqCst);
                     return Ok(());
+                }
+                ProxyFault::DeniedLegs if String::from_utf8_lossy(bytes).contains("?transaction=") => {
+                    let body = format!(
+                        r#"{{"code":"not_found","message":"no receipt","searched_heights":{{"first_height":1,"last_height":{LATER_HEIGHT}}}}}"#
+                    );
+                    return send_last_response(client, 404, "", body.as_bytes());
                 }
                 ProxyFault::PrunedTerms
                     if String::from_utf8_lossy(bytes).contains(&hex::encode("terms of a hold.")) =>

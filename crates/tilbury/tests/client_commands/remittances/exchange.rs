@@ -1,6 +1,7 @@
 //! Quotes of dealers and sponsors.
 
 use super::*;
+use crate::faulty_proxy::{FaultyProxy, ProxyFault};
 
 #[test]
 fn remittance_executes_whole_and_once_per_order() {
@@ -34,6 +35,10 @@ fn remittance_executes_whole_and_once_per_order() {
     let rerun = corridor.run_command(&format!("{accept} first.json"));
     assert_eq!([&results[0]["id"], &results[1]["id"], &rerun["id"]], [&quote["legs"][0]["id"]; 3]);
     assert_eq!(rerun["is_from_earlier_run"], true);
+    let proxy = FaultyProxy::start(&cluster.devnet.list_gateway_urls()[0], ProxyFault::DeniedLegs);
+    let denied_rerun =
+        cluster.workspace.run_command(&format!("{accept} first.json --genesis genesis.json --gateway {}", proxy.url));
+    assert_eq!(denied_rerun.last(), Some(&rerun));
     corridor.assert_error(&format!("{accept} second.json"), 1, "conflict");
     corridor.assert_error(&format!("{accept} uncovered.json"), 1, "insufficient_funds");
 

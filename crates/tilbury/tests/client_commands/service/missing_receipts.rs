@@ -74,6 +74,9 @@ fn expiry_of_a_timed_id_hides_no_payout_that_the_key_search_misses() {
     assert_eq!(summarize_response(replica.put_json(&unpaid_path, &payout)), "200 expired");
     let late_payout = build_payout(&sender, "1", &format_deadline(-1));
     assert_eq!(summarize_response(replica.put_json("/v1/payouts/name", &late_payout)), "503 unknown");
+    // Release 0.5.0 required the order's deadline in its cancellation.
+    let cancellation = json!({ "asset": "USD", "deadline": late_payout["deadline"] });
+    assert_eq!(summarize_response(replica.put_json("/v1/payouts/name/cancellation", &cancellation)), "200 cancelled");
 }
 
 #[test]
