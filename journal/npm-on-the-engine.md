@@ -18,6 +18,8 @@ a run will ask for, so a long scan would keep them all.
 The package keeps the transport: hedging, submission in pages, and the comparison of gateways. It also keeps the checks that tell two holds or quotes with one transfer apart, which are outside the engine in Rust too.
 Signing stays a separate call, because programs store a signed payment before they settle it.
 
+The module grows from 931 to 1,109 KB, which tills download too.
+
 ## What changed for programs
 
 - Before the changeover, a UUIDv7 is submitted only with [the proof](upgrade-double-payments.md) that its key is unused.

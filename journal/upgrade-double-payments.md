@@ -1,6 +1,6 @@
 # The last double payments of the upgrade, and the reproductions
 
-[pay-once.md](pay-once.md) left four ways to pay twice or to answer wrongly. The reproductions of 0.5.0 showed two more, and a model tester a seventh.
+[pay-once.md](pay-once.md) left four ways to pay twice or to answer wrongly. The reproductions of 0.5.0 showed two more, and a model tester four.
 
 ## A UUIDv7 that outlasts its earlier key
 
@@ -17,8 +17,11 @@ Release 0.5.0 gives a UUIDv7 its caller's deadline. If that is two minutes, the 
 
 Two cases remain as known issues: that race on version 5, and an ID that 0.5.0 has paid over five minutes before its time. Both need a back end that drops its deadline, which 0.5.0 forbade.
 
-The proof needs the last receipt before the ID's start. So an account that has been idle for longer than its gateways keep receipts is refused until its changeover, unless one has an archive. The cost of the index
-at thousands of orders per second is not measured.
+The proof needs the last receipt before the ID's start. So an account that has been idle for longer than its gateways keep receipts is refused until its changeover, unless one has an archive. On version 5, a service paid 3,000 orders/s
+with a p99 of 1,669 ms beside the chain's 1,574 ms, in one run on busy cores.
+
+A model tester then paid a request twice. The payer took an expiry within 15 days as a sign that the ledger still had the request's entry, but an invoice of 35 days gets there on day 20. A request without a nonce
+now needs all of the account's receipts before the changeover.
 
 ## Signed files of 0.5.0
 
@@ -41,6 +44,9 @@ The changeover now needs a signature and a fee. If the receipt of its key is pru
 
 `deadline_passed` meant "unpaid" in 0.5.0, so back ends pay again on it. It is `unknown` now, and so is a hold whose expiry has passed. Cancelling automatically lost: it would give a final answer, but it signs and
 charges after the time at which the caller has forbidden that. `quote_expired` stays, because a quote's range is short enough to read: it now needs the account's receipts of that range.
+
+The same tester found two more. A gateway's denial of a quote's payout gave `conflict`; that now needs the dealer's consecutive receipts of the block. A restricted gateway refuses those, so its customer gets
+`missing_receipts` for a second quote. And the service applied the order's deadline to its cancellation, which 0.5.0 required there, so the advice to cancel could not be followed.
 
 ## Asset files
 

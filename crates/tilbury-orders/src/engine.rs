@@ -39,6 +39,8 @@ pub struct Order<'a> {
     pub is_new: bool,
     /// Whether its transactions are already signed, by a run that has checked its ID.
     pub is_presigned: bool,
+    /// Whether its ID expires, but can have executed at any earlier time, as that of a payment request of any age can.
+    pub has_unknown_age: bool,
     /// The lowest sequence number that the receipts of its transactions can have, if they were signed before this run.
     pub first_sequence: Option<u64>,
     /// The time in which its only transaction can execute, if the run cannot sign another.
@@ -57,6 +59,7 @@ impl<'a> Order<'a> {
             first_part_index: 0,
             is_new: false,
             is_presigned: false,
+            has_unknown_age: false,
             first_sequence: None,
             signed_range: None,
         }
@@ -197,10 +200,10 @@ impl<'a, C: Chain> Run<'a, C> {
         Ok(part.map(|part| self.apply_part(part)).is_some())
     }
 
-    /// Returns whether this run can sign the UUIDv7 `id`, which release 0.5.0 can have paid under an earlier deadline.
+    /// Returns whether this run can sign `id`, which release 0.5.0 can have paid with a key that has lapsed.
     fn can_repeat_earlier_release(&self, id: &OrderId) -> bool {
         self.chain.get_account_settings().earlier_orders == EarlierOrders::Unknown
-            && id.is_timed()
+            && (id.is_timed() || (self.order.has_unknown_age && !id.is_permanent()))
             && !self.order.is_new
             && self.can_send()
             && Guard::RecentKeys.is_enabled()

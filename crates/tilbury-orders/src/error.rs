@@ -82,7 +82,7 @@ pub enum OrderError {
     TransactionExpired(Height),
     /// The account has not changed over, and this prevents the proof that release 0.5.0 has not paid the ID.
     #[error(
-        "cannot prove that release 0.5.0 has not paid this ID: {0}. Add a gateway that has the account's latest receipts, or \
+        "cannot prove that release 0.5.0 has not paid this ID: {0}. Add a gateway that has the account's receipts, or \
          run `tilbury account change-over`"
     )]
     #[strum(serialize = "missing_receipts")]

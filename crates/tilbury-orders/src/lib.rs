@@ -9,25 +9,25 @@
 #![forbid(unsafe_code)]
 
 mod chain;
+mod changeover;
 mod engine;
 mod error;
 mod expiry;
 mod guard;
 mod id;
-mod migrations;
 mod outcome;
 mod recent_keys;
 mod refund_record;
 mod state;
 
 pub use chain::{Account, AttemptResult, Audit, Chain, FinalReceipt, Part, ReceiptPage, ReceiptSource, Submission};
+pub use changeover::{Changeover, ChangeoverError, EarlierOrders, KeyDigest};
 pub use engine::{Order, PartBuilder, PartPlan, Run};
 pub use error::{IdError, OrderError, RunError};
 pub use expiry::{ReceiptScan, TimeRange};
 #[cfg(feature = "mutations")]
 pub use guard::Guard;
 pub use id::{MAX_TIME_LEAD_MS, OrderId, compute_checksum, has_opaque_receipt};
-pub use migrations::{Changeover, ChangeoverError, EarlierOrders, KeyDigest};
 pub use outcome::{Progress, RowOutcome, RowResult};
 pub use recent_keys::RecentKeys;
 pub use refund_record::{build_refund_record, is_refund_record};

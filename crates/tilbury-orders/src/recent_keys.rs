@@ -2,6 +2,7 @@
 //!
 //! Release 0.5.0 gives a UUIDv7 the deadline of its caller. If that precedes the end of the ID, protocol version 5 forgets
 //! the key while the ID can still be signed. So the account's consecutive receipts since the start of the ID must lack it.
+//! A payment request can be of any age, so it needs all of them.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -46,7 +47,7 @@ impl KeyIndex {
         while let Some(receipt) = scan.read_receipt().await? {
             if self.parts.len() >= MAX_KEY_COUNT {
                 return Err(OrderError::UnprovenKey(format!(
-                    "the account has used {MAX_KEY_COUNT} keys within 15 minutes"
+                    "the account has used {MAX_KEY_COUNT} keys since the start of the ID"
                 ))
                 .into());
             }

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use serde::{Deserialize, Serialize};
 use tilbury_offer::hex_encoding;
 use tilbury_types::{
-    Action, Address, Amount, AssetId, Authorization, ChainId, Compound, Ed25519Signature, Instruction, KeyId, Leg,
-    MAX_SIGNER_COUNT, TransactionBody, TransactionError, is_changeover_salt,
+    Action, Address, Amount, AssetId, Authorization, ChainId, Compound, Ed25519Signature, IdempotencyKey, Instruction,
+    KeyId, Leg, MAX_SIGNER_COUNT, TransactionBody, TransactionError, is_changeover_salt,
 };
 
-use crate::migrations::{build_upgrade_instruction, parse_first_format};
+use crate::migrations::parse_first_format;
 use crate::row::{BatchName, Row, format_revocation_name};
 use crate::signer::SignError;
 
@@ -103,6 +103,17 @@ pub(crate) fn to_compound(body: &TransactionBody) -> Compound {
             Compound { is_offline: body.is_offline(), max_fees, ..Compound::new(None, vec![leg]) }
         },
     )
+}
+
+/// The name of the key with which releases 0.4.0 and 0.5.0 closed an account to their predecessors.
+/// Their signed files can start with it, and no migration can change a signed transaction.
+pub(crate) const UPGRADE_NAME: &str = "tilbury:upgrade";
+
+/// Returns the instruction with that key in a transaction that expires at `valid_until_ms`.
+fn build_upgrade_instruction(fee_asset: AssetId, valid_until_ms: u64) -> Instruction {
+    let deadline_s = valid_until_ms.div_ceil(1000) as u32;
+    let key = IdempotencyKey { id: KeyId::derive(UPGRADE_NAME.as_bytes(), deadline_s), deadline_s };
+    Instruction { owner: None, key: Some(key), legs: vec![Leg::Cancel { fee_asset }] }
 }
 
 /// Returns the key that revokes an offline transaction without a batch that has `salt`.

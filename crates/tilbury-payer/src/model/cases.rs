@@ -244,6 +244,27 @@ fn known_issue_earlier_release_pays_a_future_id() {
 }
 
 #[test]
+fn old_request_is_not_paid_again_once_its_expiry_is_near() {
+    for (is_pruned, expected_status) in [(false, "paid"), (true, "missing_receipts")] {
+        let case = Case::new(EarlierOrders::Unknown);
+        let expiry_s = (case.network.lock().time_ms + 35 * DAY_MS) / 1000;
+        case.pay_with_key_lifetime("request", 5, 600_000);
+        case.network.lock().hides_keys = true;
+        match is_pruned {
+            true => case.prune_receipts_after(27 * DAY_MS),
+            false => case.network.lock().append_block(27 * DAY_MS, Vec::new()),
+        }
+        let machine = Machine::new(&case.network, EarlierOrders::Unknown, 0);
+        let id = OrderId::with_deadline("request", expiry_s as u32);
+        let legs = [Leg::Transfer(build_transfer(5, "row"))];
+        let order = Order { has_unknown_age: true, ..Order::from_legs(Some(&id), &legs) };
+        let (results, error) = complete_future(&case.network, machine.execute_order(order));
+        let status = error.map_or(results[0].get_status(), |error| error.get_code());
+        assert_eq!((status, case.count_payments()), (expected_status, 1));
+    }
+}
+
+#[test]
 fn paid_name_is_unknown_after_its_deadline_at_gateways_without_its_receipt() {
     let case = Case::new(EarlierOrders::None);
     assert_eq!(case.pay_amount("order", 5), "paid");

@@ -11,7 +11,7 @@ use tilbury_types::{Amount, Leg, ProtocolRules, ResultCode};
 use super::OrderOptions;
 use super::builder::RowBuilder;
 use super::refund::Refund;
-use super::request::derive_request_id;
+use super::request::{derive_request_id, is_sale};
 use crate::controls::Requirements;
 use crate::error::{PayError, RefundProblem};
 use crate::funds::DueRow;
@@ -181,6 +181,7 @@ impl<'a> Batch<'a> {
                 first_part_index: order.refund.map_or(0, |refund| refund.part_index),
                 is_new: self.is_new && index == 0,
                 is_presigned: self.is_presigned,
+                has_unknown_age: matches!(self.name, BatchName::Request(_)) && !order.legs.iter().all(is_sale),
                 first_sequence: None,
                 signed_range: None,
             }

@@ -3,7 +3,7 @@
 use sha2::{Digest, Sha256};
 use tilbury_offer::is_within_key_lifetime;
 use tilbury_orders::OrderId;
-use tilbury_types::{Transfer, encode};
+use tilbury_types::{Leg, Reference, Transfer, encode};
 
 /// The customers of a request without a near expiry share one entry of the ledger within each period of this length.
 const INVOICE_PERIOD_S: u64 = 14 * 24 * 60 * 60;
@@ -15,6 +15,13 @@ pub(super) fn derive_request_id(name: &str, expiry_ms: Option<u64>, block_time_m
         Some(expiry_s) => OrderId::with_deadline(name, expiry_s as u32),
         None => OrderId::parse(name),
     }
+}
+
+/// Returns whether `leg` pays a request with a nonce. That expires within 15 days of its creation, so the ledger's entry lasts
+/// from any payment of it until its expiry. Any other request can have been paid long before its expiry came near.
+pub(super) fn is_sale(leg: &Leg) -> bool {
+    let reference = leg.get_transfer().map(|transfer| &transfer.reference);
+    matches!(reference, Some(Reference::Invoice(text)) if tilbury_terminal::sale::split_reference(text.as_slice()).1.is_some())
 }
 
 /// Returns the expiry of the ledger's entry for the request `transfer`, which refuses a second customer who chooses the same. It is
@@ -39,7 +46,7 @@ pub(super) fn choose_invoice_expiry(
 mod tests {
     use std::collections::BTreeSet;
 
-    use tilbury_types::{Address, Amount, AssetId, Lane, Reference};
+    use tilbury_types::{Address, Amount, AssetId, Lane};
 
     use super::*;
 

@@ -11,9 +11,8 @@ use tilbury_types::{Compound, KeyId, MIN_PERMANENT_DEADLINE_S, Transaction, Tran
 use super::batch::{Batch, BatchOptions, BatchReport};
 use crate::error::PayError;
 use crate::gateways::Payer;
-use crate::migrations::UPGRADE_NAME;
 use crate::row::BatchName;
-use crate::transaction_file::{FileTransaction, TransactionFile, find_revocation_key};
+use crate::transaction_file::{FileTransaction, TransactionFile, UPGRADE_NAME, find_revocation_key};
 
 /// A transaction of the file, decoded once.
 struct SignedTransaction<'a> {
