@@ -189,7 +189,7 @@ class CompoundExecution:
                     record.result = LegResult(code or ResultCode.OTHER_INSTRUCTION_REFUSED)
             return False
         for request, owner in zip(accepted.values(), owners, strict=True):
-            keys.add_entry(request)
+            keys.add_key(request)
             keys.mark_upgraded(owner)
         for instruction, records in group:
             receipt_ids = instruction.list_keyed_receipt_ids(self._context.chain_id)

@@ -19,6 +19,8 @@ MAX_VALIDITY_MS = 300_000
 MAX_OFFLINE_VALIDITY_MS = 604_800_000
 OFFLINE_BUCKET_S = 3600
 REPLAY_PREFIX_LENGTH = 16
+CHANGEOVER_NAME = b"tilbury:changeover"
+CHANGEOVER_SALT_MARKER = 0x5636
 SINGLE_USE_SALT_MARKER = 0x4F4E
 SINGLE_USE_PERIOD_S = 900
 SINGLE_USE_BUCKET_S = 300
@@ -105,7 +107,8 @@ class TransactionExecutor:
         if isinstance(action, Compound):
             is_due = action.previous is None or _compute_completion_entry(action.previous) in bucket
             execution = CompoundExecution(context, item, action)
-            is_revoked = action.unless_digest is not None and action.unless_digest in context.keys
+            digests = self._list_revoking_digests(item, action)
+            is_revoked = any(digest in context.keys for digest in digests)
             if is_revoked or not (is_due and execution.charge_fees()):
                 return []
             receipts = execution.run_instructions()
@@ -148,6 +151,16 @@ class TransactionExecutor:
         if salt_prefix and code == ResultCode.SUCCESS:
             self._replay_buckets.setdefault(self._choose_salt_expiry(item), {})[salt_prefix] = None
         return receipt._replace(code=code)
+
+    def _list_revoking_digests(self, item: Transaction, action: Compound) -> list[bytes]:
+        """Return the digests of the keys whose use skips `item`."""
+        digests = [] if action.unless_digest is None else [action.unless_digest]
+        is_earlier_file = action.is_offline and item.salt >> 48 != CHANGEOVER_SALT_MARKER
+        if is_earlier_file and self._governance.protocol_version >= 6:
+            key_id = compute_hash(Domain.KEY_ID, bytes(4) + CHANGEOVER_NAME)[:16]
+            parties = action.collect_owners() | {item.sender}
+            digests += [compute_hash(Domain.KEY_ENTRY, party + key_id) for party in parties]
+        return digests
 
     def _choose_salt_expiry(self, item: Transaction) -> int:
         """Return the bucket of the single-use salt of a successful transaction."""

@@ -13,6 +13,7 @@ TOTAL_QUOTA = 300_000_000
 MAX_LIFETIME_S = 15 * 86_400
 MAX_SHORT_LIFETIME_MS = 900_000
 MAX_FULL_QUOTA_LIFETIME_MS = 2 * 86_400_000
+MIN_KEY_RETENTION_S = 600
 MIN_PERMANENT_DEADLINE_S = 2**32 - 2**17
 # It has the permanent keys and the upgrade entries.
 PERMANENT_BUCKET = (2**64 - 1, True)
@@ -125,6 +126,13 @@ class KeyTable:
         bucket_id = PERMANENT_BUCKET if self.is_permanent(request.deadline_s) else (second, is_long)
         self._append_entry(bucket_id, request.digest).asset_counts[request.asset] += 1
         self._counts[request.asset, is_long] += 1
+
+    def add_key(self, request: EntryRequest) -> None:
+        """Add the entry of an idempotency key, which version 6 retains for a minimum time."""
+        if self._governance.protocol_version >= 6:
+            min_deadline_s = self._timestamp_ms // 1000 + MIN_KEY_RETENTION_S
+            request = request._replace(deadline_s=max(request.deadline_s, min_deadline_s))
+        self.add_entry(request)
 
     def is_upgraded(self, owner: bytes) -> bool:
         return owner[:ENTRY_LENGTH] in self._entries
