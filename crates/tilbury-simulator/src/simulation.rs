@@ -218,7 +218,8 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
     fn upgrade_node(&mut self, node: usize, reason: &str) -> CheckResult {
         // The adversary's blocks signal the version whatever their seat runs, and no rule can detect that.
         let is_forging = |index| self.scenario.byzantine_validators.iter().any(|it| it.0 == index && it.1.is_forging());
-        let can_signal = |index: &usize| !self.cluster.is_outdated(*index) || is_forging(*index);
+        let has_forged_signal = |index| is_forging(index) && self.safety.chain.store.has_signalled(index);
+        let can_signal = |index: &usize| !self.cluster.is_outdated(*index) || has_forged_signal(*index);
         let upgraded_validators = (0..self.scenario.stakes.len()).filter(can_signal).collect();
         if !self
             .safety

@@ -113,6 +113,16 @@ impl BlockStore {
         Some(&self.find_ancestor(hash, self.parameters.get_root_height(term))?.child_set)
     }
 
+    /// Returns whether `validator` has proposed a block with a version signal, on any fork.
+    pub(crate) fn has_signalled(&self, validator: usize) -> bool {
+        let mut headers = self.blocks.values().map(|stored| &stored.block.header);
+        headers.any(|header| {
+            let get_proposer = |parent: &StoredBlock| parent.child_set.validators[usize::from(header.proposer.0)];
+            header.extension_hash != Hash::ZERO
+                && self.find_block(&header.parent_hash).map(get_proposer) == Some(validator)
+        })
+    }
+
     /// Returns the set that certifies `statement`, on the fork that it is about.
     pub(crate) fn find_certifying_set(&self, statement: &Statement) -> Option<&Rc<IndexedSet>> {
         let (term, block) = match statement {

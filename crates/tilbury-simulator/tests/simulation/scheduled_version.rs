@@ -1,6 +1,6 @@
 //! A protocol version that the authority schedules, and that operators install by a rolling restart under load.
 
-use tilbury_simulator::{DiskDamage, FaultKind, Scenario};
+use tilbury_simulator::{DiskDamage, FaultKind, Scenario, Strategy};
 use tilbury_types::{LATEST_PROTOCOL_VERSION, Term, VersionSchedule};
 
 use crate::{SEAT_COUNT, build_fault, build_height_trigger, record_events, run_variants};
@@ -79,6 +79,20 @@ fn version_takes_effect_without_a_stall_while_an_election_seats_two_outdated_sta
 fn version_waits_while_an_election_can_leave_it_without_a_quorum() {
     let report = run_variants(8, |scenario| mix_versions_at_an_election(scenario, 3 + scenario.seed as usize % 2));
     assert_eq!(report.switched_block_count, 0, "{report}");
+}
+
+/// Such a seat can complete the quorum of signals, as in seed 407. Only the outdated nodes then stop.
+#[test]
+fn forged_signal_of_an_outdated_seat_can_switch_the_version() {
+    let report = run_variants(4, |scenario| {
+        schedule_latest_version(scenario);
+        scenario.swap_count = 0;
+        scenario.handoff_count = 4;
+        // Four of the seven seats are upgraded, and the quorum is five.
+        scenario.upgraded_nodes = scenario.list_nodes().into_iter().filter(|node| !(0..3).contains(node)).collect();
+        scenario.byzantine_validators = vec![(0, Strategy::Equivocate)];
+    });
+    assert!(report.switched_block_count > 0, "{report}");
 }
 
 #[test]

@@ -16,6 +16,7 @@ mod frozen_bridge;
 mod gateways;
 mod host_conditions;
 mod key_custody;
+mod killed_chain;
 mod lowered_limits;
 mod monitoring;
 mod network;

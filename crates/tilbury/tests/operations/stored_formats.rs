@@ -10,11 +10,11 @@ use tilbury_payer::{BatchName, EarlierJournal};
 use tilbury_types::{Height, Term};
 use walkdir::WalkDir;
 
-use crate::network::{EPOCH_LENGTH, Network, select_ports};
+use crate::network::{Network, select_ports};
 use crate::node::{GATEWAY_CONFIG, Node, PORTS_PER_NODE, VALIDATOR_CONFIG};
-use crate::workspace::Workspace;
+use crate::workspace::{Workspace, wait_until};
 
-const STORAGE_CONFIG: &str = "storage = { snapshot_interval_blocks = 32, segment_bytes = 32768 }";
+pub(crate) const STORAGE_CONFIG: &str = "storage = { snapshot_interval_blocks = 32, segment_bytes = 32768 }";
 
 pub(crate) fn get_fixture_directory(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
@@ -33,7 +33,7 @@ pub(crate) fn copy_files(source: &Path, destination: &Path, is_included: impl Fn
     }
 }
 
-fn format_seed(node: &Node) -> String {
+pub(crate) fn format_seed(node: &Node) -> String {
     format!("{{ network_key = '{}', address = '{}' }}", node.show_key("network.key"), node.get_peer_address())
 }
 
@@ -55,11 +55,23 @@ fn pay_invoice(workspace: &Workspace, gateway: &Node, merchant: &str, sequence: 
         workspace.run_command("upgrade --genesis genesis.json --state till.db");
     }
     workspace.run_command(&format!("{terminal} --until-current"));
-    let payment = format!("--asset USD --amount 12.50 --reference INV-{sequence}");
-    workspace.run_command(&format!("invoice --genesis genesis.json --state till.db --no-nonce {payment}"));
+    // A terminal releases only the sales that were opened while it ran.
+    let output_name = format!("terminal-{sequence}.out");
+    let mut terminal_process =
+        workspace.spawn_command(&format!("{terminal} --until-sequence {sequence}"), &output_name);
+    workspace.wait_for_consumer(&output_name);
+    let price = "--asset USD --amount 12.50";
+    let invoice = format!("invoice --genesis genesis.json --state till.db {price} --reference INV-{sequence} --wait");
+    let mut checkout = workspace.spawn_command(&invoice, "checkout.out");
+    wait_until("the invoice is open", || !workspace.read_output("checkout.out").is_empty());
+    let reference = workspace.read_output("checkout.out")[0]["payment_reference"].take();
+    let payment = format!("{price} --reference {}", reference.as_str().unwrap());
     let transfer = format!("transfer {chain} --key payer.key --to {merchant} {payment} {options}");
     let result = workspace.run_command(&transfer).remove(0);
-    workspace.run_command(&format!("{terminal} --until-sequence {sequence}"));
+    for process in [&mut terminal_process, &mut checkout] {
+        wait_until("the sale has its outcome", || process.poll_success().is_some());
+        assert_eq!(process.poll_success(), Some(true));
+    }
     result
 }
 
@@ -166,54 +178,7 @@ fn assert_opens_and_continues(fixture_name: &str) {
     let second = pay_invoice(&workspace, &gateway, merchant, 2, "");
     let records = workspace.run_command("payments --genesis genesis.json --state till.db");
     let outcomes: Vec<_> = records.iter().map(|record| json!([record["event"], record["id"]])).collect();
-    assert_eq!(outcomes, [json!(["released", id]), json!(["recorded", second["id"]])]);
-}
-
-/// The seats hold votes of protocol version 1 for blocks that are not final. The quorum continues without one of them.
-#[test]
-fn killed_chain_of_version_0_1_continues_with_three_of_four_seats() {
-    let workspace = Workspace::create();
-    copy_files(&get_fixture_directory("killed-0.1.0"), &workspace.get_path(""), |_| true);
-    let expected: Value = serde_json::from_slice(&workspace.read_file("expected.json")).unwrap();
-    let names = ["gateway", "validator-0", "validator-1", "validator-2", "validator-3"];
-    let lease = PortLease::acquire(names.len() * PORTS_PER_NODE).unwrap();
-    let mut nodes: Vec<Node> = Vec::new();
-    let mut final_blocks = Vec::new();
-    for (index, name) in names.into_iter().enumerate() {
-        let template = if name == "gateway" { GATEWAY_CONFIG } else { VALIDATOR_CONFIG };
-        let node = Node::create(&workspace, name, template, select_ports(&lease, index));
-        let seeds = nodes.iter().map(format_seed).collect::<Vec<_>>().join(", ");
-        node.set_config(&format!("network = {{ peers = 'any', seeds = [{seeds}] }}\n{STORAGE_CONFIG}"));
-        let block = read_whole_chain(&workspace, &node)["finalized"].take();
-        final_blocks.push(block);
-        nodes.push(node);
-    }
-
-    // Each signer directory is a copy, so the operators confirm the chain's last final block.
-    let block = final_blocks.iter().max_by_key(|block| block["height"].as_u64()).unwrap();
-    for validator in &nodes[1..] {
-        validator.run_command(&format!("node --trust-block {}:{}", block["height"], block["hash"].as_str().unwrap()));
-    }
-
-    nodes[..4].iter_mut().for_each(Node::start_process);
-    nodes[0].wait_for_blocks(EPOCH_LENGTH);
-    nodes[4].start_process();
-    nodes[4].wait_for_status("signs", |status| status.is_caught_up && status.seat.is_some() && !status.is_fenced);
-    // The quorum now needs the seat that was absent.
-    nodes[1].stop_process();
-    nodes[0].wait_for_blocks(4);
-    let chain = format!("--genesis genesis.json --gateway {}", nodes[0].get_gateway_url());
-    let account =
-        workspace.run_command(&format!("balance {chain} {}", expected["addresses"]["supplier"].as_str().unwrap()));
-    assert_eq!(account[0]["balances"][0]["value"], "12.50");
-
-    let genesis = read_genesis_file(&workspace.get_path("genesis.json")).unwrap();
-    let (ChainWriter { stores, .. }, _) = ChainWriter::open(&nodes[1].get_path("data"), &genesis, 1 << 20).unwrap();
-    for block in final_blocks {
-        let header = stores.history.read_header(Height(block["height"].as_u64().unwrap())).unwrap().unwrap();
-        assert_eq!(json!(header.compute_id()), block);
-    }
-    assert!(nodes.iter().all(|node| node.find_log_entries("fenced").is_empty()));
+    assert_eq!(outcomes, [json!(["released", id]), json!(["released", second["id"]])]);
 }
 
 #[test]
