@@ -6,10 +6,10 @@ use tilbury_types::{
 };
 
 use super::Consensus;
+use super::base_round::BaseRound;
 use crate::blocks::{Branch, Entry, build_finality_proof};
 use crate::interface::Effect;
 use crate::message::Message;
-use crate::migrations::BaseRound;
 use crate::quorum::{Claim, Quorum, RoundId};
 use crate::rounds::Rounds;
 use crate::verification::Verified;

@@ -1,9 +1,7 @@
-//! Continues from what release 0.1.0 has stored under protocol version 1.
+//! Converts what release 0.1.0 has stored under protocol version 1.
 
-mod base_round;
 mod signer_state;
 mod state_record;
 
-pub(crate) use base_round::BaseRound;
 pub use signer_state::{UpgradeError, Version1SignerState};
 pub(crate) use state_record::decode_version_1_record;

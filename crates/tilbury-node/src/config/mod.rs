@@ -1,7 +1,5 @@
 //! The node's TOML configuration. `docs/operations.md` documents every key.
 
-mod migrations;
-
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
@@ -9,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tilbury_network::parse_peer_address;
 use tilbury_types::{Address, BlockId, Endpoint, Genesis, NetworkKey};
 
+use crate::migrations::config::remove_obsolete_keys;
 use crate::{NodeError, TestConditions};
 
 /// The configuration of one validator or gateway. Relative paths are relative to the configuration file.
@@ -186,7 +185,7 @@ impl NodeConfig {
     /// Returns [`NodeError::InvalidFile`] if the file is unreadable, or has an unknown key or an invalid value.
     pub fn read_file(path: &Path) -> Result<Self, NodeError> {
         let text = std::fs::read_to_string(path).map_err(|error| NodeError::from_file(path, error))?;
-        let document = toml::de::DeTable::parse(&text).map(migrations::remove_obsolete_keys);
+        let document = toml::de::DeTable::parse(&text).map(remove_obsolete_keys);
         let mut config = document
             .and_then(|table| Self::deserialize(toml::Deserializer::from(table)))
             .map_err(|error| NodeError::from_file(path, describe_toml_error(&text, error)))?;

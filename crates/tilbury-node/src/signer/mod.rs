@@ -2,7 +2,6 @@
 
 pub(crate) mod copies;
 pub(crate) mod key_check;
-mod migrations;
 pub(crate) mod origin;
 mod paths;
 pub(crate) mod recovery;
@@ -14,11 +13,11 @@ use tilbury_consensus::{Fence, LeaseExtension, SignerState};
 use tilbury_storage::{BlockLog, SignerContent, SignerFile, SignerIdentity, StorageError};
 use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, decode, encode};
 
-use self::migrations::{migrate_state, remove_obsolete_fields, upgrade_state};
 use self::origin::{OriginFile, is_signer_origin_unproven};
 pub(crate) use self::paths::get_signer_directory;
 pub use self::paths::get_signer_path;
 use crate::clock::get_max_height;
+use crate::migrations::signer::{decode_exported_state, migrate_state};
 use crate::state_record::UnfinalizedChain;
 use crate::{NodeConfig, NodeError, read_genesis_file};
 
@@ -132,8 +131,7 @@ fn read_export(config: &NodeConfig, path: &Path) -> Result<(SignerState, Option<
             return Err(format!("the export must have chain_id {chain_id} and vote_key {vote_key}").into());
         }
         let state = match export.format_version {
-            1 => upgrade_state(config, serde_json::from_value(export.state)?)?,
-            2..=EXPORT_FORMAT_VERSION => serde_json::from_value(remove_obsolete_fields(export.state))?,
+            version @ 1..=EXPORT_FORMAT_VERSION => decode_exported_state(config, version, export.state)?,
             version => return Err(format!("format_version {version} is above {EXPORT_FORMAT_VERSION}").into()),
         };
         let state_record = Some(export.state_record).filter(|bytes| !bytes.is_empty());

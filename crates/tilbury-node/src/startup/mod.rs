@@ -2,7 +2,6 @@
 
 pub(crate) mod archive_repair;
 pub(crate) mod loading_server;
-mod migrations;
 #[cfg(test)]
 mod power_loss_tests;
 pub(crate) mod restore;

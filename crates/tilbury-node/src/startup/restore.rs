@@ -14,8 +14,8 @@ use tokio::sync::mpsc;
 
 use crate::clock::read_time;
 use crate::events::EventSender;
+use crate::migrations::snapshot::{convert_snapshot, find_stream_snapshot};
 use crate::startup::archive_repair::{restore_archive_base, restore_logged_headers};
-use crate::startup::migrations::{convert_snapshot, find_stream_snapshot};
 use crate::startup::state_files::DiskFiles;
 use crate::supervisor::Supervisor;
 use crate::sync::{DownloadedSnapshot, SyncRunner, download_snapshot};

@@ -21,7 +21,7 @@ pub(super) struct CompleteSegments {
 }
 
 /// Converts damage to `None`.
-pub(super) fn ignore_damage<T>(result: Result<Option<T>>) -> Result<Option<T>> {
+pub(crate) fn ignore_damage<T>(result: Result<Option<T>>) -> Result<Option<T>> {
     result.or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
 }
 
@@ -56,11 +56,11 @@ impl CompleteSegments {
     }
 }
 
-pub(super) fn get_lengths_path(directory: &Path) -> PathBuf {
+pub(crate) fn get_lengths_path(directory: &Path) -> PathBuf {
     directory.join("segment-lengths")
 }
 
-pub(super) fn write_lengths(path: &Path, lengths: &BTreeMap<u64, u64>) -> Result<()> {
+pub(crate) fn write_lengths(path: &Path, lengths: &BTreeMap<u64, u64>) -> Result<()> {
     write_atomic_file(path, FORMAT, &encode(lengths))
 }
 

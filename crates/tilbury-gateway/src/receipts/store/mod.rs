@@ -5,7 +5,7 @@
 //! immutable sorted `run`s, which a background thread merges, and rebuilds from the log if they are missing or damaged.
 //! An index entry is only a hint: the reader checks the receipt that it points to.
 
-mod complete_segments;
+pub(super) mod complete_segments;
 mod export;
 mod filter;
 mod index;
@@ -13,11 +13,10 @@ mod index_gaps;
 mod key;
 mod log;
 mod memory_run;
-mod migrations;
 mod reader;
 mod run;
 mod run_builder;
-mod segment;
+pub(super) mod segment;
 mod sorting;
 #[cfg(test)]
 mod tests;
@@ -25,6 +24,5 @@ mod writer;
 
 pub(crate) use self::key::{BUCKET_SIZE, MIN_WINDOW_SEQUENCE};
 pub use self::log::ReceiptRetention;
-pub(crate) use self::migrations::add_segment_lengths;
 pub use self::reader::{BlockReceiptProofs, ReceiptReader};
 pub use self::writer::{BlockReceipts, ReceiptSource, ReceiptStore};

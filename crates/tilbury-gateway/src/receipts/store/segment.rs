@@ -22,7 +22,7 @@ pub(super) type Result<T> = std::result::Result<T, StorageError>;
 /// the disk already has queued, so the store never queues many at once.
 pub(super) const SYNC_INTERVAL_SIZE: u64 = 4 << 20;
 pub(super) const FORMAT: FileFormat = FileFormat { magic: *b"TLBYRCPT", version: 1 };
-pub(super) const EXTENSION: &str = "log";
+pub(crate) const EXTENSION: &str = "log";
 pub(super) const BLOCK_KIND: u8 = 0;
 pub(super) const GROUP_KIND: u8 = 1;
 pub(super) const CHUNK_KIND: u8 = 2;
@@ -201,7 +201,7 @@ fn iterate_block_records(file: &RecordReader) -> impl Iterator<Item = Result<Blo
 }
 
 /// Opens the synced records of segment `number` in `directory`, or returns `None` if it was pruned.
-pub(super) fn open_synced_segment(directory: &Path, number: u64) -> Result<Option<RecordReader>> {
+pub(crate) fn open_synced_segment(directory: &Path, number: u64) -> Result<Option<RecordReader>> {
     ignore_not_found(RecordReader::open(&get_segment_path(directory, number), FORMAT))
 }
 

@@ -16,6 +16,7 @@ use super::run_builder::MERGE_RUN_COUNT;
 use super::*;
 use crate::receipts::disk_budget::DiskBudget;
 use crate::receipts::local::LocalReceipts;
+use crate::receipts::migrations::add_segment_lengths;
 use crate::receipts::stream_search::StreamSearch;
 
 const ARCHIVE: ReceiptRetention =

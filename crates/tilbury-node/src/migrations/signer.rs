@@ -6,16 +6,13 @@ use tilbury_types::{Height, decode, encode};
 use crate::sync::read_trusted_height;
 use crate::{NodeConfig, read_genesis_file};
 
-pub(super) fn upgrade_state(
-    config: &NodeConfig,
-    state: Version1SignerState,
-) -> Result<SignerState, Box<dyn std::error::Error>> {
+fn upgrade_state(config: &NodeConfig, state: Version1SignerState) -> Result<SignerState, Box<dyn std::error::Error>> {
     let genesis = read_genesis_file(&config.genesis_file)?;
     Ok(state.upgrade_at_height(&genesis.parameters, read_trusted_height(config, &genesis)?)?)
 }
 
 /// Upgrades the state of a version 1 file, which names no chain. No height of this chain exceeds `max_height`.
-pub(super) fn migrate_state(config: &NodeConfig, bytes: &[u8], max_height: Height) -> Result<Vec<u8>, String> {
+pub(crate) fn migrate_state(config: &NodeConfig, bytes: &[u8], max_height: Height) -> Result<Vec<u8>, String> {
     let old_state = decode(bytes).map_err(|error| error.to_string())?;
     let state = upgrade_state(config, old_state).map_err(|error| error.to_string())?;
     match state.version_1_watermark.map(|watermark| watermark.target_height) {
@@ -27,8 +24,20 @@ pub(super) fn migrate_state(config: &NodeConfig, bytes: &[u8], max_height: Heigh
     }
 }
 
+/// Decodes the `state` of an export with `format_version`.
+pub(crate) fn decode_exported_state(
+    config: &NodeConfig,
+    format_version: u16,
+    state: serde_json::Value,
+) -> Result<SignerState, Box<dyn std::error::Error>> {
+    match format_version {
+        1 => upgrade_state(config, serde_json::from_value(state)?),
+        _ => Ok(serde_json::from_value(remove_obsolete_fields(state))?),
+    }
+}
+
 /// Removes `has_open_grants` from the `state` of an export of 0.3.0. The wait of every start outlasts those grants.
-pub(super) fn remove_obsolete_fields(mut state: serde_json::Value) -> serde_json::Value {
+fn remove_obsolete_fields(mut state: serde_json::Value) -> serde_json::Value {
     state.as_object_mut().and_then(|fields| fields.remove("has_open_grants"));
     state
 }

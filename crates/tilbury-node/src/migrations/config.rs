@@ -4,7 +4,7 @@ use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
 /// Removes the keys that earlier releases wrote, and that have no effect.
-pub(super) fn remove_obsolete_keys(mut document: Spanned<DeTable<'_>>) -> Spanned<DeTable<'_>> {
+pub(crate) fn remove_obsolete_keys(mut document: Spanned<DeTable<'_>>) -> Spanned<DeTable<'_>> {
     if let Some(DeValue::Table(network)) = document.get_mut().get_mut("network").map(Spanned::get_mut) {
         network.remove("duplicate_consensus_messages");
     }

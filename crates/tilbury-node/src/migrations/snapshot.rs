@@ -9,7 +9,7 @@ use tilbury_storage::{SnapshotStore, StorageError};
 use crate::write_snapshot_file;
 
 /// Returns the state of `base`, which has executed no block yet, if its file has format 1.
-pub(super) fn find_stream_snapshot(
+pub(crate) fn find_stream_snapshot(
     store: &SnapshotStore,
     base: &RestoredLedger,
 ) -> Result<Option<Snapshot>, StorageError> {
@@ -18,7 +18,7 @@ pub(super) fn find_stream_snapshot(
 }
 
 /// Atomically replaces the file of `snapshot` with one of chunks.
-pub(super) fn convert_snapshot(store: &SnapshotStore, snapshot: &Snapshot) -> Result<(), StorageError> {
+pub(crate) fn convert_snapshot(store: &SnapshotStore, snapshot: &Snapshot) -> Result<(), StorageError> {
     let height = snapshot.get_header().height;
     let mut writer = store.create_writer(height)?;
     write_snapshot_file(snapshot, &mut writer)?;
