@@ -4,7 +4,6 @@
 //! and therefore refuses only if every answering gateway agrees.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -15,15 +14,10 @@ use tilbury_client::{ClientError, GatewayPool, QueryConfig, limit_response_time}
 use tilbury_types::{Address, Amount, AssetId, AssetRecord, Transfer};
 use tokio::time::{Instant, timeout_at};
 
+use crate::control_cache::CLAIM_TIMEOUT;
 use crate::error::ControlError;
 use crate::gateways::Payer;
 
-/// Time for which a claim can let further orders pass. It is below the time in which a transaction becomes final.
-const CLAIM_LIFETIME: Duration = Duration::from_millis(500);
-/// Number of accounts whose claims are kept. Only those that take part in many orders, such as dealers, gain from it.
-const CACHED_CLAIM_COUNT: usize = 1024;
-/// Time after which a gateway counts as having no answer.
-const CLAIM_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time before a refusal is confirmed. The block that ends its cause can be final for its sender, and not yet here.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(750);
 
@@ -54,29 +48,6 @@ pub(crate) async fn fetch_signer_claims(
         claims.extend(result);
     }
     Ok(claims)
-}
-
-/// Recent claims about accounts. They can only spare a request, because a refusal needs fresh ones.
-pub(crate) struct ControlCache(quick_cache::sync::Cache<Address, (Instant, Arc<ControlsView>)>);
-
-impl ControlCache {
-    pub(crate) fn new() -> Self {
-        Self(quick_cache::sync::Cache::new(CACHED_CLAIM_COUNT))
-    }
-
-    /// Returns one gateway's recent claim about `account`, or `None` if it does not answer.
-    pub(crate) async fn fetch_claim(&self, pool: &GatewayPool, account: Address) -> Option<Arc<ControlsView>> {
-        if let Some((_, claim)) = self.0.get(&account).filter(|(time, _)| time.elapsed() < CLAIM_LIFETIME) {
-            return Some(claim);
-        }
-        let request_time = Instant::now();
-        let gateway = pool.get_gateway(pool.find_available_index(0)?);
-        let path = paths::fill_path(paths::ACCOUNT_CONTROLS, account);
-        let claim: Arc<ControlsView> =
-            Arc::new(limit_response_time(CLAIM_TIMEOUT, gateway.fetch_json(&path)).await.ok()?);
-        self.0.insert(account, (request_time, claim.clone()));
-        Some(claim)
-    }
 }
 
 /// Returns the amount of `asset` in `views`, in base units.

@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod config;
+mod control_cache;
 mod controls;
 mod error;
 mod funds;

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Payer;
+use super::queues::QueuedLookup;
 
 /// Number of keys in one request. Gateways accept no more.
 const MAX_KEY_COUNT: usize = 1024;
@@ -24,11 +25,6 @@ const GROUPING_INTERVAL: Duration = Duration::from_millis(5);
 const CONCURRENT_GATEWAY_COUNT: usize = 2;
 /// Longest time by which a silent gateway delays a look-up that waits for all answers.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
-
-pub(super) struct Entry {
-    prefix: ReceiptPrefix,
-    answer: oneshot::Sender<bool>,
-}
 
 /// Returns whether each of `prefixes` has a final receipt at `gateway`.
 async fn fetch_key_claims(gateway: &Gateway, prefixes: &Vec<ReceiptPrefix>) -> Result<Vec<bool>, GatewayError> {
@@ -43,11 +39,11 @@ impl Payer {
     /// Returns whether a gateway claims a final receipt with `prefix`, or `None` if none answers.
     pub(super) async fn is_key_claimed(&self, prefix: ReceiptPrefix) -> Option<bool> {
         let (answer, receiver) = oneshot::channel();
-        let _ = self.0.lookups.send(Entry { prefix, answer });
+        let _ = self.0.lookups.send(QueuedLookup { prefix, answer });
         receiver.await.ok()
     }
 
-    pub(super) async fn group_lookups(&self, mut queue: mpsc::UnboundedReceiver<Entry>) -> Infallible {
+    pub(super) async fn group_lookups(&self, mut queue: mpsc::UnboundedReceiver<QueuedLookup>) -> Infallible {
         let mut tasks = JoinSet::new();
         loop {
             let mut entries = Vec::new();

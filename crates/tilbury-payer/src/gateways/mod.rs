@@ -8,6 +8,7 @@ mod foreign_account;
 mod lookup;
 mod packer;
 mod queries;
+mod queues;
 mod settled_audit;
 mod submission;
 mod tracker;
@@ -22,7 +23,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use self::tracker::Tracker;
 use crate::config::{PayerConfig, PayerSetup, ProgressListener};
-use crate::controls::ControlCache;
+use crate::control_cache::ControlCache;
 use crate::error::PayError;
 use crate::funds::Fees;
 use crate::signer::Signer;
@@ -52,11 +53,11 @@ pub(crate) struct Shared {
     view: parking_lot::RwLock<ChainView>,
     tracker: Tracker,
     /// Each queue has at most one item per running call.
-    submissions: mpsc::UnboundedSender<packer::Entry>,
-    lookups: mpsc::UnboundedSender<lookup::Entry>,
+    submissions: mpsc::UnboundedSender<queues::QueuedPart>,
+    lookups: mpsc::UnboundedSender<queues::QueuedLookup>,
     order_permits: Semaphore,
     query_permits: Semaphore,
-    next_poll: parking_lot::Mutex<Option<settled_audit::AuditPoll>>,
+    next_poll: parking_lot::Mutex<Option<queues::AuditPoll>>,
 }
 
 /// Executes the orders of one account. It stores nothing, so any number of payers can have the same orders. Clones share
@@ -226,7 +227,7 @@ impl Chain for Payer {
     async fn submit_part(&self, submission: Submission, gateway_index: usize) -> AttemptResult {
         let first_id = submission.compute_first_id(&self.0.account.chain_id, &self.0.account.address);
         let prefix = tilbury_types::KeyedReceiptId::from_id(&first_id).prefix;
-        let start_attempt = || drop(self.0.submissions.send(packer::Entry { submission, prefix, gateway_index }));
+        let start_attempt = || drop(self.0.submissions.send(queues::QueuedPart { submission, prefix, gateway_index }));
         self.0.tracker.await_result(prefix, start_attempt).await
     }
 

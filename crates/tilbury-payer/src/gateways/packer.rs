@@ -11,19 +11,13 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Payer;
+use super::queues::QueuedPart;
 use super::submission::{SentTransaction, SharedSubmitter};
 use crate::orders::generate_salt;
 
 /// Minimum time between two partly filled transactions. A part after a longer gap is sent at once.
 const PACKING_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_PART_COUNT: usize = 1024;
-
-/// A part whose attempt has started.
-pub(super) struct Entry {
-    pub(super) submission: Submission,
-    pub(super) prefix: ReceiptPrefix,
-    pub(super) gateway_index: usize,
-}
 
 /// A part that shares its transaction.
 struct PackedPart {
@@ -33,7 +27,7 @@ struct PackedPart {
 }
 
 impl Payer {
-    pub(super) async fn pack_submissions(&self, mut queue: mpsc::UnboundedReceiver<Entry>) -> Infallible {
+    pub(super) async fn pack_submissions(&self, mut queue: mpsc::UnboundedReceiver<QueuedPart>) -> Infallible {
         let submitter = SharedSubmitter::start(self);
         let mut tasks = JoinSet::new();
         loop {
@@ -42,7 +36,7 @@ impl Payer {
             let is_full = queue.recv_many(&mut entries, max_count).await == max_count;
             // The ledger skips a whole transaction if the account cannot pay its fees in one asset.
             let mut groups = BTreeMap::<_, Vec<_>>::new();
-            for Entry { submission, prefix, gateway_index } in entries {
+            for QueuedPart { submission, prefix, gateway_index } in entries {
                 match submission {
                     Submission::Packed { key, leg, valid_until_ms, unless_key } => {
                         let group = groups

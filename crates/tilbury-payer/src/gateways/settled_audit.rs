@@ -1,26 +1,16 @@
 //! The wait for a block that shows the present state. Calls that arrive together share its requests.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, WeakShared};
-use tilbury_client::{ClientError, QueryClient};
-use tilbury_orders::Audit;
+use tilbury_client::QueryClient;
 use tokio::time::{Instant, sleep_until};
 
 use super::Payer;
+use super::queues::{AuditPoll, PollResult};
 
 /// Time for which a poll collects calls before it starts.
 const COLLECTION_INTERVAL: Duration = Duration::from_millis(100);
-
-type PollResult = Result<Arc<Audit>, Arc<ClientError>>;
-
-/// A poll that answers every call before its `start_time`.
-pub(super) struct AuditPoll {
-    start_time: Instant,
-    result: WeakShared<BoxFuture<'static, PollResult>>,
-}
 
 impl Payer {
     /// Returns an audit that includes every receipt which is final at the call. It also advances the trusted state, which a

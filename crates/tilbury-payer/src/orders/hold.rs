@@ -3,8 +3,6 @@
 //! A named hold has idempotency keys, as a batch does. The ledger itself places a requested hold once, and ends every
 //! hold once, so those actions need no key: a repeated call finds their result under the hold's ID.
 
-use std::collections::VecDeque;
-
 use tilbury_api::{LookupRequest, TransactionState, paths};
 use tilbury_client::{ClientError, HoldRequest, HoldState, HoldStatus, QueryClient, Search, limit_response_time};
 use tilbury_orders::{FinalReceipt, Order, OrderError, OrderId, ReceiptScan, ReceiptSource, RunError, TimeRange};
@@ -12,7 +10,6 @@ use tilbury_types::{
     Address, Amount, Capture, Height, Hold, HoldId, Leg, MAX_KEY_LIFETIME_S, ResultCode, ShortBytes, compute_hash_lock,
     encode,
 };
-use tokio::sync::Semaphore;
 
 use super::OrderOptions;
 use super::builder::RowBuilder;
@@ -22,21 +19,6 @@ use crate::gateways::Payer;
 
 /// Number of ended holds that a payer remembers. They must cover the seconds by which a state proof can be old.
 const MAX_ENDED_HOLD_COUNT: usize = 4096;
-/// Number of concurrent reads of a hold's present state, each of which can wait for a later block.
-const MAX_CONCURRENT_HOLD_QUERY_COUNT: usize = 1024;
-
-/// What a payer keeps for the holds of all its orders.
-pub(crate) struct HoldQueries {
-    /// The holds that it has most recently captured or released.
-    ended_ids: parking_lot::Mutex<VecDeque<HoldId>>,
-    permits: Semaphore,
-}
-
-impl Default for HoldQueries {
-    fn default() -> Self {
-        Self { ended_ids: Default::default(), permits: Semaphore::new(MAX_CONCURRENT_HOLD_QUERY_COUNT) }
-    }
-}
 
 /// The way in which a recipient ends a hold.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -12,6 +12,7 @@ mod bench;
 mod bench_catch_up;
 mod bridge;
 mod changeover;
+mod changeover_arguments;
 mod client_arguments;
 mod consumer;
 mod consumer_assets;

@@ -16,7 +16,7 @@ use tilbury_payer::{PayError, Payer, PayerConfig, PayerSetup, Progress, Signer};
 use tilbury_types::{Address, Genesis};
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::changeover::ChangeoverArguments;
+use super::changeover_arguments::ChangeoverArguments;
 use super::client_arguments::create_runtime;
 use super::governance::ChainArguments;
 use super::payer_outcome::OutcomeError;

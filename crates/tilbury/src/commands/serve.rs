@@ -14,7 +14,7 @@ use tilbury_types::{Address, ProtocolRules};
 use tokio::net::TcpSocket;
 
 use super::account_key::{AccountKey, build_signer};
-use super::changeover::ChangeoverArguments;
+use super::changeover_arguments::ChangeoverArguments;
 use super::consumer::watch_signals;
 use super::governance::ChainArguments;
 use crate::output::Output;
