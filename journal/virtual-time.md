@@ -59,3 +59,9 @@ over 8 KB to arrive at once.
 
 Virtual time also exposed a test that failed in 2 of 6 real runs. `counter_below_the_cursor_in_a_later_block_stops_a_consumer` needed a block to arrive between a catch-up and
 the first audit. It now appends that block itself, and also requires that the audit before it passes.
+
+## The tests that stay in real time
+
+The tests of the gateway and the edge have no mock gateway. They run the real servers, which start their own runtimes, and block threads on files. A paused clock belongs to one
+runtime with one thread, and would jump while those work. The relayer's tests have a mock gateway, but they need an EVM node in another process. None of them was moved.
+The two that failed on a starved machine have [a reproduction](bugs/unexplained-failures-under-overload.md#a-pause-of-the-process-reproduces-both).

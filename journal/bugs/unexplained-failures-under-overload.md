@@ -20,3 +20,18 @@ Each ran beside builds, with a load average of 100 to 400 on 32 cores, of which 
 The gateway's suite then passed 8 of 9 runs with 48 threads on 2 cores. In the ninth, at a load average of about 400, an edge answered a request for a checkpoint with status 503
 in `every_route_of_an_edge_serves_only_its_audience`. By reading, that is the edge's limit of 2 s for a gateway whose feed is silent. Both remaining failures are thus stated time
 limits with retryable answers. [Virtual time](../virtual-time.md) would remove them, but a gateway and an edge start their own runtimes and threads.
+
+## A pause of the process reproduces both
+
+The suite passed 12 of 12 further runs with 48 threads on 2 cores, at a load average of up to 170. We then stopped a test's process once for 3.5 s, at a random time within its usual duration.
+
+| test | failures in 100 runs | failure |
+|---|--:|---|
+| `receipts_in_a_gap_are_reported_as_pruned` | 3; 2 through an edge | `overloaded` instead of `pruned` |
+| `every_route_of_an_edge_serves_only_its_audience` | 5 | status 503, in 4 of them for a checkpoint |
+
+Those are the recorded failures, and no other occurred. So no lock and no slow disk is needed: the limits of 2 and 3 s expire while the gateway's threads do not run. That the host paused
+them in the original runs is an inference.
+
+Neither test changed. Repeating the request would also hide a lost wake-up, which [once was the cause](lookups-waited-for-the-uploader.md). Limits that count only the time in which the
+process runs would remove the failures, but a client's own timeout runs on, and its retry at another gateway is the better answer. A host that withholds the cores for seconds can still fail both.
