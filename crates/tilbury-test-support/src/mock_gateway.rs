@@ -39,6 +39,10 @@ pub enum Fault {
     Unavailable,
     /// Answers no request.
     Hung,
+    /// Refuses each request for its status as `overloaded`.
+    RefusedStatus,
+    /// Answers no request for its status.
+    UnansweredStatus,
     /// Accepts a subscription and sends nothing.
     Silent,
     /// Holds messages and the answers to submissions until the fault changes.
@@ -286,6 +290,10 @@ async fn apply_outage(State(server): SharedServer, request: Request, next: Next)
     match server.get_fault() {
         Fault::Unavailable => axum::http::StatusCode::BAD_GATEWAY.into_response(),
         Fault::Hung => std::future::pending().await,
+        Fault::RefusedStatus if request.uri().path() == paths::STATUS => {
+            build_refusal(ApiError::new(ErrorCode::Overloaded, "refused"))
+        }
+        Fault::UnansweredStatus if request.uri().path() == paths::STATUS => std::future::pending().await,
         _ => {
             let (delay, failure_domain) = (*server.delay.lock(), *server.failure_domain.lock());
             // A WebSocket has a connection of its own, whose handshake takes another round trip.

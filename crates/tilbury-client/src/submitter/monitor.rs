@@ -42,9 +42,29 @@ impl Shared {
                 // A failover would send the unsettled transactions to the same gateway again.
                 Err(GatewayError::Refused(error))
                     if super::is_overload(&error) && !self.pool.has_available_alternative(&route.gateway) => {}
+                Err(cause) if self.is_busy_but_alive(index, &cause) => {}
                 Err(cause) => self.fail_over(index, cause),
             }
         }
+    }
+
+    /// Returns whether a status request has failed with `cause` only because the gateway is busy.
+    /// It then still has its queue, and a failover would repeat all of that. This holds until a transaction is overdue.
+    fn is_busy_but_alive(&self, index: usize, cause: &GatewayError) -> bool {
+        let unsettled = self.routes[index].unsettled.lock();
+        let (Some((oldest_ms, _)), Some((newest_ms, _))) = (unsettled.front(), unsettled.back()) else { return false };
+        let is_alive = match cause {
+            GatewayError::Refused(error) => super::is_overload(error),
+            // It has accepted a submission just now, while that request was waiting.
+            GatewayError::Timeout(_) => *newest_ms + STATUS_INTERVAL.as_millis() as u64 >= get_unix_time_ms(),
+            _ => false,
+        };
+        is_alive && self.check_age(*oldest_ms).is_ok()
+    }
+
+    /// Fails if a healthy gateway would have finalized a later block than `time_ms` by now.
+    fn check_age(&self, time_ms: u64) -> Result<(), GatewayError> {
+        check_age(&self.parameters, get_unix_time_ms().saturating_sub(time_ms), self.config.response_timeout)
     }
 
     /// Returns whether another gateway claims a finalized block that is several blocks above `finalized_height`.
@@ -77,11 +97,8 @@ impl Shared {
         }
         let oldest_accepted_ms = unsettled.front().map(|(accepted_ms, _)| *accepted_ms);
         drop(unsettled);
-        let check_time = |time_ms: u64| {
-            check_age(&self.parameters, get_unix_time_ms().saturating_sub(time_ms), self.config.response_timeout)
-        };
-        oldest_accepted_ms.map_or(Ok(()), check_time)?;
-        if status.is_caught_up && check_time(finalized_time_ms).is_ok() {
+        oldest_accepted_ms.map_or(Ok(()), |time_ms| self.check_age(time_ms))?;
+        if status.is_caught_up && self.check_age(finalized_time_ms).is_ok() {
             self.pool.set_available(index, true);
         }
         Ok(())

@@ -7,6 +7,7 @@ use tilbury_client::{GatewayPool, QueueFullError, Refusal, RefusalReason, Submit
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
 use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 use tilbury_test_support::wait_until;
+use tilbury_types::ChainParameters;
 
 type Refusals = Arc<Mutex<Vec<Refusal>>>;
 
@@ -93,4 +94,37 @@ async fn overload_of_every_gateway_is_retried_with_backoff_and_not_at_each_gatew
     // The shortest waits are 0.1, 0.2, 0.4 and then 0.8 s, which allows nine attempts. The budget adds less than one.
     let received_count: usize = gateways.iter().map(MockGateway::get_received_count).sum();
     assert!((4 * TRANSACTION_COUNT..=10 * TRANSACTION_COUNT).contains(&received_count), "{received_count}");
+}
+
+/// Submits a transfer every 100 ms for `duration_ms` to a gateway whose status has `fault`. Returns the numbers of
+/// transfers that it and a second gateway have received. The slots are those of a real chain.
+async fn count_received_transfers(fault: Fault, duration_ms: u64) -> [usize; 2] {
+    let chain = MockChain::start();
+    let gateways = [fault, Fault::None].map(|fault| MockGateway::start(&chain, fault));
+    let parameters = ChainParameters { slot_duration_ms: 750, ..*chain.create_client().get_parameters() };
+    let submitter = Submitter::start(&create_pool(&gateways), parameters, SubmitterConfig::default(), drop);
+    for amount in 1..=duration_ms / 100 {
+        submit_amount(&chain, &submitter, amount).unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    gateways.each_ref().map(MockGateway::get_received_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateway_that_refuses_its_status_as_overload_keeps_its_transfers() {
+    assert_eq!(count_received_transfers(Fault::RefusedStatus, 2500).await, [25, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn gateway_whose_status_times_out_keeps_its_transfers_while_it_accepts_new_ones() {
+    // The first transfers precede the late status, so they have no copy at the second gateway.
+    let [first_count, second_count] = count_received_transfers(Fault::UnansweredStatus, 2500).await;
+    assert!(first_count == 25 && second_count < 25, "{first_count}, {second_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn overdue_transfers_of_a_gateway_without_a_status_all_go_to_another() {
+    for fault in [Fault::RefusedStatus, Fault::UnansweredStatus] {
+        assert!(count_received_transfers(fault, 8000).await[1] >= 80, "{fault:?}");
+    }
 }
