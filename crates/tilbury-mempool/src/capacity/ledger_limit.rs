@@ -4,14 +4,12 @@
 //! sample of the limit. A quicker one only shows that the limit is at least 19 times its weight. So a light load leaves room
 //! for a step, and an empty block, which any proposer can build, changes nothing.
 
-use super::MIN_BLOCK_LIMIT;
+use super::{FIXED_COST_DIVISOR, MIN_BLOCK_LIMIT};
 
 /// The weight per core and slot that is assumed until a block shows another. It is about that of a server's core.
 const INITIAL_WEIGHT_PER_CORE: usize = 75_000;
 /// Part of an execution is serial, so more cores than this are not assumed to help.
 const MAX_INITIAL_CORE_COUNT: usize = 4;
-/// The fixed cost of a block is assumed to be a slot divided by this. An error matters less the fuller the block is.
-const FIXED_COST_DIVISOR: u64 = 20;
 /// The weight below which a slow block shows a pause or other work, such as expiring holds, and not its transactions.
 const MIN_SAMPLE_WEIGHT: usize = 1024;
 

@@ -5,6 +5,8 @@
 
 use super::MIN_BLOCK_LIMIT;
 
+/// The lowest weight from which a recovery starts: two full batches of a gateway.
+const MIN_INITIAL_WEIGHT: usize = 1024;
 /// The weight that any links carry in time.
 const MIN_WEIGHT: usize = 64;
 /// Maximum factor by which one block raises or lowers the window.
@@ -54,7 +56,7 @@ impl RecoveryWindow {
     /// Restarts the window from `last_block_weight` at the start of a stall. A lower window of an earlier stall stays.
     pub(super) fn set_stalled(&mut self, is_stalled: bool, last_block_weight: usize) {
         if is_stalled && !self.is_stalled {
-            self.weight = Some(last_block_weight.max(MIN_BLOCK_LIMIT).min(self.weight.unwrap_or(usize::MAX)));
+            self.weight = Some(last_block_weight.max(MIN_INITIAL_WEIGHT).min(self.weight.unwrap_or(usize::MAX)));
         }
         self.is_stalled = is_stalled;
     }
@@ -119,7 +121,7 @@ mod tests {
 
     #[test]
     fn window_grows_during_a_stall_only_once_per_finalization() {
-        let mut window = start_stall(100);
+        let mut window = start_stall(4096);
         assert_eq!([(0, 0), (500, 0)].map(|delays_ms| record_block(&mut window, delays_ms)), [Some(4096), Some(2048)]);
         window.record_finalization();
         assert_eq!([(0, 0); 2].map(|delays_ms| record_block(&mut window, delays_ms)), [Some(4096); 2]);
@@ -129,7 +131,7 @@ mod tests {
     fn node_that_has_stalled_alone_follows_the_blocks_of_the_others() {
         let mut window = start_stall(0);
         window.record_block(20_000, 0, 0, CAPACITY);
-        assert_eq!(window.get_weight(), Some(4096));
+        assert_eq!(window.get_weight(), Some(MIN_INITIAL_WEIGHT));
         window.record_finalization();
         window.record_block(20_000, 0, 0, CAPACITY);
         assert_eq!(window.get_weight(), Some(40_000));

@@ -4,6 +4,8 @@
 //! target, and shrinks while they take longer, as the window of a delay-based TCP does. Full links then stay busy, but
 //! their queues stay too short to delay a block.
 
+use tilbury_types::Batch;
+
 /// The time for which a batch should queue on full links.
 const TARGET_DELAY_US: u64 = 150_000;
 const MIN_WEIGHT: usize = 256;
@@ -55,6 +57,13 @@ impl DeliveryLimit {
     /// and does not show what the links carry.
     pub(super) fn has_long_base_delay(&self) -> bool {
         self.base_delay_us > TARGET_DELAY_US
+    }
+
+    /// Returns the time that full links need for `batch` if it is *oversized*: one transaction that weighs more than the
+    /// whole limit. It does not count against the limit, which it would close for every other sender.
+    pub(super) fn find_oversized_duration_us(&self, batch: &Batch) -> Option<u64> {
+        let is_oversized = batch.get_entries().len() == 1 && batch.get_weight() > self.weight;
+        is_oversized.then(|| self.get_target_us() * batch.get_weight() as u64 / self.weight as u64)
     }
 
     /// Describes a batch that leaves behind `undelivered_weight`.

@@ -47,6 +47,20 @@ struct AwaitedEcho {
     attempt_count: Option<u8>,
     is_overdue: bool,
     departure: Departure,
+    /// The further time that the echo of an oversized batch may take. See [`DeliveryLimit::find_oversized_duration_us`].
+    oversized_duration_us: Option<u64>,
+}
+
+impl AwaitedEcho {
+    /// Returns whether the batch occupies the delivery limit.
+    fn is_in_flight(&self) -> bool {
+        self.attempt_count.is_some() && self.oversized_duration_us.is_none()
+    }
+
+    /// Returns the time from which the timeout counts.
+    fn get_due_us(&self) -> u64 {
+        self.earliest_us + self.oversized_duration_us.unwrap_or(0).min(MAX_ECHO_DELAY_US)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -86,19 +100,25 @@ impl Relays {
 
     pub(super) fn get_next_deadline_us(&self) -> Option<u64> {
         let timely = self.awaited.iter().filter(|echo| !echo.is_overdue);
-        timely.map(|echo| echo.earliest_us + self.get_timeout_us()).min()
+        timely.map(|echo| echo.get_due_us() + self.get_timeout_us()).min()
     }
 
     /// Returns the time beyond the round trip for which the oldest batch in flight has waited for its echo. It is at most
     /// the time since the last timely echo, because links that are merely full delay only some batches.
     pub(super) fn measure_echo_delay_us(&self, now_us: u64) -> u64 {
-        let in_flight = self.awaited.iter().filter(|echo| echo.attempt_count.is_some());
+        let in_flight = self.awaited.iter().filter(|echo| echo.is_in_flight());
         let age_us = in_flight.map(|echo| now_us.saturating_sub(echo.earliest_us)).max().unwrap_or(0);
         age_us.min(now_us - self.timely_echo_us)
     }
 
     fn count_in_flight(&self) -> usize {
-        self.awaited.iter().filter(|echo| echo.attempt_count.is_some()).map(|echo| echo.batch.get_weight()).sum()
+        self.awaited.iter().filter(|echo| echo.is_in_flight()).map(|echo| echo.batch.get_weight()).sum()
+    }
+
+    /// Returns the weight above which a transaction must wait, because another oversized one is on its way.
+    pub(super) fn find_max_entry_weight(&self) -> Option<usize> {
+        let is_oversized = |echo: &AwaitedEcho| echo.attempt_count.is_some() && !echo.is_in_flight();
+        self.awaited.iter().any(is_oversized).then(|| self.limit.get_weight())
     }
 
     /// Returns the weight of the batches that are on their way to a relay's broadcast.
@@ -148,7 +168,8 @@ impl Relays {
         let count_awaited = |relay: &NetworkKey| list_awaited(*relay).map(|echo| echo.batch.get_weight()).sum();
         self.loads.remove_overloaded(environment, &mut peers, count_awaited);
         let estimate_delay_us = |peer: &PeerInfo| {
-            Some((peer.round_trip_us? / 2 + list_awaited(peer.key).count() as u64 * self.usual_delay_us, peer.key))
+            let durations_us = list_awaited(peer.key).map(|it| it.oversized_duration_us.unwrap_or(self.usual_delay_us));
+            Some((peer.round_trip_us? / 2 + durations_us.sum::<u64>(), peer.key))
         };
         let mut relays = Vec::from_iter(peers.into_iter().filter_map(estimate_delay_us));
         let max_delay_us = relays.iter().min().map_or(0, |(delay_us, _)| delay_us + TOLERANCE_US);
@@ -176,6 +197,7 @@ impl Relays {
             attempt_count,
             is_overdue: false,
             departure,
+            oversized_duration_us: self.limit.find_oversized_duration_us(batch),
         });
         environment.send_message(vec![relay], &Gossip::RelayRequest(batch.clone()));
     }
@@ -185,14 +207,17 @@ impl Relays {
         let is_match = |echo: &mut AwaitedEcho| echo.relay == *peer && echo.batch.get_digest() == *digest;
         let Some(echo) = self.awaited.extract_if(.., is_match).last() else { return };
         let (delay_us, weight) = (now_us.saturating_sub(echo.earliest_us), echo.batch.get_weight());
-        if echo.attempt_count.is_some() {
+        let is_timely = delay_us <= self.limit.get_target_us();
+        // An oversized batch is late because of its size, so it can only raise the limit.
+        if echo.is_in_flight() || (echo.attempt_count.is_some() && is_timely) {
             self.limit.record_echo(echo.departure, weight, weight + self.count_in_flight(), delay_us);
-        } else if echo.is_overdue {
+        } else if echo.is_overdue && echo.oversized_duration_us.is_none() {
             self.limit.record_delay(echo.departure, delay_us);
         }
-        if delay_us <= self.limit.get_target_us() {
+        if is_timely {
             self.timely_echo_us = now_us;
         }
+        let delay_us = now_us.saturating_sub(echo.get_due_us());
         self.retries.retain(|(batch, _)| batch.get_digest() != *digest);
         // The bound keeps one slow relay from raising the timeout for all.
         let sample_us = delay_us.min(self.get_timeout_us());
@@ -209,15 +234,17 @@ impl Relays {
     pub(super) fn send_due(&mut self, environment: &mut Environment, pool: &BatchPool) {
         let (now_us, timeout_us) = (environment.time.monotonic_us, self.get_timeout_us());
         self.awaited.retain_mut(|echo| {
-            if echo.earliest_us + timeout_us <= now_us && !std::mem::replace(&mut echo.is_overdue, true) {
+            if echo.get_due_us() + timeout_us <= now_us && !std::mem::replace(&mut echo.is_overdue, true) {
                 self.excluded.insert(echo.relay, now_us + PROBE_INTERVAL_US);
-                if let Some(attempt_count) = echo.attempt_count.take() {
+                if echo.is_in_flight() {
                     self.limit.record_timeout(echo.batch.get_weight());
+                }
+                if let Some(attempt_count) = echo.attempt_count.take() {
                     self.retries
                         .extend((attempt_count < MAX_ATTEMPT_COUNT).then(|| (echo.batch.clone(), attempt_count)));
                 }
             }
-            now_us < echo.earliest_us + MAX_ECHO_DELAY_US
+            now_us < echo.get_due_us() + MAX_ECHO_DELAY_US
         });
         while !self.retries.is_empty()
             && self.count_in_flight() < self.limit.get_weight()

@@ -68,18 +68,19 @@ impl SendQueue {
         oversized
     }
 
-    /// Removes the next transactions until they weigh `min_weight`.
-    pub(super) fn take_entries(&mut self, min_weight: usize) -> Vec<BatchEntry> {
+    /// Removes the next transactions until they weigh `min_weight`. A rank waits while its first transaction weighs more
+    /// than `max_entry_weight`.
+    pub(super) fn take_entries(&mut self, min_weight: usize, max_entry_weight: usize) -> Vec<BatchEntry> {
         let remaining_weight = self.total_weight.saturating_sub(min_weight);
         let mut entries = Vec::new();
         let mut lowest_index = 0;
         while self.total_weight > remaining_weight {
-            while self.queues[lowest_index].is_empty() {
-                lowest_index += 1;
-            }
+            let Some((_, index)) = self.iterate_heads(lowest_index, max_entry_weight).next() else { break };
+            lowest_index = index;
             // The order does not matter to transactions that all leave now.
             let is_turn_of_oldest = self.oldest_credit > 0 && remaining_weight > 0;
-            let index = if is_turn_of_oldest { self.find_oldest_index() } else { lowest_index };
+            let oldest_head = is_turn_of_oldest.then(|| self.iterate_heads(lowest_index, max_entry_weight).min());
+            let index = oldest_head.flatten().map_or(lowest_index, |(_, index)| index);
             let (_, entry) = self.queues[index].pop_front().expect("the chosen queue is not empty");
             let weight = entry.get_weight();
             self.weights.0[index] -= weight;
@@ -93,10 +94,13 @@ impl SendQueue {
         entries
     }
 
-    /// Returns the index of the queue with the oldest transaction. One of them must have a transaction.
-    fn find_oldest_index(&self) -> usize {
-        let heads = self.queues.iter().enumerate().filter_map(|(index, queue)| Some((queue.front()?.0, index)));
-        heads.min().expect("the queue is not empty").1
+    /// Iterates over the queues from `first_index` on whose first transaction has at most `max_entry_weight`. Each item is
+    /// that transaction's index in the order of arrival, and the queue's index.
+    fn iterate_heads(&self, first_index: usize, max_entry_weight: usize) -> impl Iterator<Item = (u64, usize)> {
+        self.queues.iter().enumerate().skip(first_index).filter_map(move |(index, queue)| {
+            let (arrival_index, _) = queue.front().filter(|(_, entry)| entry.get_weight() <= max_entry_weight)?;
+            Some((*arrival_index, index))
+        })
     }
 }
 
@@ -120,17 +124,17 @@ mod tests {
     fn burst_delays_no_smaller_sender() {
         let mut queue = SendQueue::default();
         push_copies(&mut queue, 15, 50_000);
-        queue.take_entries(1000);
+        queue.take_entries(1000, usize::MAX);
         let small = push_copies(&mut queue, 0, 1);
-        assert!(queue.take_entries(2).contains(&small));
+        assert!(queue.take_entries(2, usize::MAX).contains(&small));
     }
 
     #[test]
     fn window_limits_all_senders_and_the_rest_stays_queued() {
         let mut queue = SendQueue::default();
         (0..2).for_each(|rank| _ = push_copies(&mut queue, rank, 500));
-        assert_eq!([600, 0, 60].map(|weight| queue.take_entries(weight).len()), [600, 0, 60]);
-        assert_eq!((queue.get_total_weight(), queue.take_entries(1000).len()), (340, 340));
+        assert_eq!([600, 0, 60].map(|weight| queue.take_entries(weight, usize::MAX).len()), [600, 0, 60]);
+        assert_eq!((queue.get_total_weight(), queue.take_entries(1000, usize::MAX).len()), (340, 340));
     }
 
     #[test]
@@ -139,7 +143,7 @@ mod tests {
         let oldest = push_copies(&mut queue, 9, 1000);
         push_copies(&mut queue, 12, 1000);
         push_copies(&mut queue, 0, 10_000);
-        let entries = Vec::from_iter((0..20).flat_map(|_| queue.take_entries(100)));
+        let entries = Vec::from_iter((0..20).flat_map(|_| queue.take_entries(100, usize::MAX)));
         assert_eq!(entries.iter().filter(|entry| **entry == oldest).count(), 1000);
         assert_eq!(queue.get_weights().0[12], 1000);
     }

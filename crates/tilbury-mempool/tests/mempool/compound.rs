@@ -203,7 +203,9 @@ fn transactions_above_a_lowered_block_limit_leave_the_backlog_until_the_limit_is
     node.finalize_head();
     let transfer = sign_legs(2, 1);
     assert_eq!(submit_entry(&mut node, &transfer), Ok(()));
-    node.advance_time(3 * SLOT_MS);
+    // Without this block the three slots would start a recovery, whose window is smaller than these transactions.
+    node.import_block(&[]);
+    node.advance_time(2 * SLOT_MS);
     let sent_entries = node.take_sent_entries();
     assert_eq!([&transfer, &oversized[1], &oversized[2]].map(|it| sent_entries.contains(it)), [true, false, false]);
     set_block_limit(&mut node, 20_000);
@@ -230,4 +232,23 @@ fn legs_do_not_count_as_signatures_in_the_capacity_of_the_verifiers() {
     });
     // The verifiers alone would allow 5,000 and 15,000. The ledger's core takes the difference.
     assert_eq!(block_limits, [4898, 14_118]);
+}
+
+#[test]
+fn transaction_above_the_delivery_limit_delays_only_the_next_such_one_and_is_not_repeated_early() {
+    let mut node = Node::start_with_genesis(&GENESIS, false);
+    node.has_timely_relays = false;
+    let payroll = [1, 2].map(|sender_index| sign_legs(sender_index, 4000));
+    assert_eq!(payroll.each_ref().map(|entry| submit_entry(&mut node, entry)), [Ok(()), Ok(())]);
+    let payment = sign_legs(3, 1);
+    assert_eq!(submit_entry(&mut node, &payment), Ok(()));
+    node.advance_time(SLOT_MS);
+    let messages = node.sent.clone();
+    let mut sent_entries = node.take_sent_entries();
+    // A small batch is sent in two classes.
+    sent_entries.dedup();
+    assert_eq!(sent_entries, [payroll[0].clone(), payment]);
+    node.sent = messages;
+    node.echo_requests(0);
+    assert_eq!(node.take_sent_entries().last(), Some(&payroll[1]));
 }

@@ -4,8 +4,8 @@ use tilbury_mempool::Gossip;
 
 use crate::node::*;
 
-/// The gateway and its three peers without a seat share a window of two blocks.
-const STALL_WINDOW_WEIGHT: usize = 2 * BLOCK_LIMIT / 4;
+/// The gateway and its three peers without a seat share a window of two blocks, which have 1,024 after an empty one.
+const STALL_WINDOW_WEIGHT: usize = 2 * 1024 / 4;
 
 #[test]
 fn stalled_gateway_sends_its_share_of_the_window_and_then_nothing() {

@@ -188,10 +188,9 @@ fn stall_admits_no_backlog_that_full_links_cannot_drain() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: finality pauses")]
-fn known_issue_first_proposals_after_an_outage_pause_finality_on_slow_links() {
+fn first_proposals_after_an_outage_do_not_pause_finality_on_slow_links() {
     for seed in 0..6 {
         let (_, gap_ms) = measure_gap_after_stall_ms(build_slow_links(seed, 5, 2500));
-        assert!(gap_ms <= MAX_GAP_MS, "known issue: finality pauses for {gap_ms} ms");
+        assert!(gap_ms <= MAX_GAP_MS, "finality pauses for {gap_ms} ms");
     }
 }
