@@ -2,7 +2,7 @@
 
 ## The problem
 
-Flow control had grown by one rule per failure. [findings of 0.5.0](full-size-0.5.0.md) and the first run of this release on 80 machines showed what that cost:
+Flow control had grown by one rule per failure. The first run of this release on 80 machines, and runs with a slow seat, showed what that cost:
 
 | evidence | cause |
 |---|---|
@@ -12,7 +12,7 @@ Flow control had grown by one rule per failure. [findings of 0.5.0](full-size-0.
 | Two constants, 95% and 40%, had been tuned until two tests passed | see below |
 
 `cargo run --release -p tilbury-simulator --example flow_control -- 2` runs the cases of this page in virtual time. Unless a row says otherwise, a cell is the range over two seeds. The rules were switched by
-[this patch](patches/flow-control-switches.patch), which applies to the commit that added that example, give or take later rebases.
+[this patch](patches/flow-control-switches.patch), which applies to 870baa6f.
 
 ## The untraced tail
 
@@ -76,3 +76,52 @@ Counting late execution twice instead of 1.5 times lowers the p99 of an overload
 4. **A region test failed at 2,414 ms against 2,000**, and I suspected the delivery limit, then the recovery window, then the fetch mode. None mattered. A gateway on starved links reported its *target* delay, 155 to 331 ms, while its echoes took seconds, so payers did not move.
    The old code had the same fault, and passed with that seed. The gateway now reports the age of its oldest batch in flight. That alone made payers copy transfers on links that were merely full, and cost 10% there, so it is limited to the time since the last timely echo.
 5. **On real processes, an idle chain's capacity fell to 18,000** where 55,000 fit, because a few cold verification jobs set the cost. They now count only once they take a twentieth of a slot.
+
+## Before and after
+
+*After* also has the earlier announcements and the changes of the relays that landed meanwhile. `slow-14-of-45` gains mostly from the former, I expect; I did not separate them. A stall's 30 s are in its p99.
+
+| case | per second | after | refused | after | p99 | after | longest pause | after |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `both-5x-15` | 8,415-8,473 | 8,634-8,821 | 499,606-504,534 | 491,958-500,202 | 4,542-4,688 | 3,641-3,730 | 1,064-1,089 | 1,088-1,113 |
+| `both-full-15` | 10,567-10,833 | 10,567-10,833 | 0 | 0 | 1,949-1,959 | 1,947-1,951 | 814-864 | 813-851 |
+| `ledger-10x` | 5,932-6,063 | 6,753-6,754 | 1,011,814-1,015,567 | 986,098-999,598 | 4,266-4,378 | 3,981-4,681 | 828-883 | 943-979 |
+| `ledger-2x` | 5,657-5,813 | 6,423-6,538 | 110,677-112,156 | 92,723-96,988 | 3,252-3,292 | 2,908-3,115 | 850-916 | 965-1,034 |
+| `ledger-3x-15` | 5,853-5,875 | 6,539-6,563 | 221,624-223,148 | 207,094-207,252 | 3,816-3,927 | 3,357-3,468 | 913-925 | 891-943 |
+| `ledger-full` | 10,590-10,667 | 10,590-10,667 | 0 | 0 | 2,133-2,194 | 1,813-1,833 | 815-913 | 850-852 |
+| `links-10-surge` | 2,055-2,133 | 2,096-2,099 | 248,480-248,624 | 244,594-251,067 | 5,201-6,791 | 5,864-6,082 | 961-1,049 | 1,040-1,086 |
+| `links-30` | 10,323-10,372 | 10,139-10,258 | 59,552-64,462 | 60,062-71,198 | 3,542-3,661 | 3,444-3,520 | 927-1,005 | 930-976 |
+| `links-delay` | 8,566-8,594 | 10,378-10,531 | 33,781-35,585 | 0 | 5,512-5,562 | 2,957-3,007 | 1,188-1,240 | 1,106-1,142 |
+| `links-jitter` | 5,362-5,454 | 6,148-6,355 | 90,834-95,000 | 75,625-81,067 | 6,176-9,826 | 6,771-6,868 | 926-1,041 | 940-1,038 |
+| `mix-4x` | 8,034-8,253 | 7,683-8,061 | 52,596-54,269 | 55,618-58,660 | 5,663-5,806 | 5,395-5,721 | 1,190-1,255 | 1,368-1,670 |
+| `region` | 6,438-6,496 | 6,461-6,491 | 0 | 0 | 1,963-1,979 | 1,917-1,926 | 846-872 | 834-846 |
+| `slow-14-of-45` | 6,296-6,337 | 6,292-6,301 | 0 | 0 | 2,815-3,575 | 2,064-2,125 | 1,769-1,827 | 1,325-1,330 |
+| `slow-3-of-15` | 6,458-6,491 | 6,447-6,497 | 0 | 0 | 1,867-1,876 | 1,869-1,872 | 802-870 | 799-821 |
+| `stall-3000` | 2,871-2,878 | 2,871-2,878 | 0 | 0 | 1,834-1,838 | 1,833-1,837 | 791-796 | 788-797 |
+| `stall-links-10` | 1,650-1,651 | 1,650-1,651 | 0 | 0 | 31,366-31,370 | 31,272-31,301 | 983-1,076 | 971-983 |
+| `stall-links-5` | 835-1,123 | 951-1,141 | 113,179-128,863 | 113,550-124,392 | 34,887-35,228 | 36,674-40,261 | 2,234-3,263 | 2,629-3,045 |
+| `stall-links-7` | 1,066-1,099 | 1,213-1,246 | 184,004-185,163 | 172,767-173,871 | 36,594-38,069 | 33,338-35,720 | 1,488-1,731 | 1,216-1,333 |
+| `starved` | 4,644-4,922 | 4,597-4,660 | 5,040-11,185 | 9,362-10,033 | 2,897-3,022 | 2,441-2,694 | 868-910 | 861-907 |
+| `step-12x` | 35,899-36,653 | 35,901-36,655 | 0 | 0 | 1,947-2,065 | 1,874-1,892 | 791-811 | 792-819 |
+| `verifiers-2x` | 7,239-7,429 | 7,417-7,496 | 72,392-78,664 | 71,046-74,830 | 3,057-3,058 | 3,084-3,109 | 1,143-1,173 | 1,128-1,221 |
+
+The files of flow control had 47 constants and have 35. A change of the mix gained nothing: the backlog that was accepted at the old cost must still be executed.
+
+On 80 machines, with every other change of that day, the surge to 250,000/s had a p99 of 2,107 ms, from 2,779. That is one run each.
+
+## A payroll on full links
+
+One transaction of 16,384 legs filled the delivery limit until its echo, timed out after 100 ms, went to three relays, and lowered the limit to its minimum. It now travels beside the limit, one at a time, with a timeout in proportion to its size, and other batches avoid its relay.
+With 10 validators on links of 100 Mbit/s, 5,572 of 60,075 other transfers were refused before that change, at a p99 of 2.9 s. After it, none of 58,725 was, at 1.6 s. The payroll took 20 s in both. Each is one run on a busy machine.
+
+## The SDK's failover
+
+One failed status request sent all retained transactions to another gateway. A refusal as overload, or a timeout while submissions are still accepted, now shows that the gateway is alive, so they stay until one is overdue. A silent gateway fails over as quickly as before.
+Asking the gateway whether it has `queued` them was rejected, as [for edges](unverified-work.md): one that is cut off says so too.
+
+## The start of a flood from new accounts
+
+This was not fixed. An account's first transfers look like a small payer's, and with 50,000 accounts at ten gateways those alone are several blocks. Two ways out were considered, and neither was built:
+
+- *Counting refused attempts* would show a flood within a second. They are unverified, so forgeries could again lock out the account that they name.
+- *Preferring senders with a history* would pass the test, whose payers have one. A real payer of one transfer a day has none.
