@@ -61,10 +61,15 @@ A model that had written none of them compared each with 0.5.0. The corrections 
 
 | Change | Finding | Now |
 |---|---|---|
-| The simulator's check of a version switch (seed 407) | The reason holds: no rule can detect a false signal. But every forging seat counted as upgraded, even one that had signalled nothing. No test kept the case, and the manual did not state the assumption. | Such a seat counts only once it has proposed a block with a signal. `forged_signal_of_an_outdated_seat_can_switch_the_version` scripts the case, and `docs/governance.md` has the bound. |
+| The simulator's check of a version switch (seed 407) | The reason holds: no rule can detect a false signal. But every forging seat counted as upgraded, even one that had signalled nothing. No test kept the case, and the manual did not state the assumption. | Such a seat counts only once it has proposed a block with a signal. The 67 seeds below 4,000 with an outdated Byzantine validator pass. `forged_signal_of_an_outdated_seat_can_switch_the_version` keeps seed 407, and `docs/governance.md` has the bound. |
 | One recorded stop of 0.1.0 for eight live ones | It kept the hardest case: SIGKILL, a handoff and an absent seat. It lost the restart of all seats, the agreement of all nodes and the limit of the lag. | `killed_chain.rs` has these three again. The lag is sampled from the nodes' statuses, where the live test read every change. |
 | `stored_formats`: the second payment is `recorded` | Weakened. The invoice had no nonce, so the test no longer showed that a converted database can release goods. The fixture's writer shared that function, so a fixture of 0.6.0 would have failed the test. | The sale has a nonce and a running terminal. It must be `released`, and `invoice --wait` must exit with 0. |
 | `stored_formats`: the journal is asked for its batch, in place of a dry run | As strict, together with `released_clients`, which repeats the batch of each release through the program. | unchanged |
+
+A scripted case for the forged signal came first, and passed without the exemption too: upgraded standbys had supplied the quorum. Without them, two strategies caused no switch.
+
+The same reader checked `balance_ignores_a_claim_of_no_holds_from_before_the_question`, whose lag fell from 40 to 13 blocks, so that it stays within the mock's term of 20. It passed 100 of 100 runs,
+and failed 25 of 25 with a client that accepts the earlier claim.
 
 **Not restored for 0.1.0:** a stop by SIGTERM or within a term, released clients under load, the limits of 6 s and 3 s, and the comparison of all signatures across the upgrade. They need
 its binary, or a new fixture: the recorded genesis is no test network, so its nodes refuse to write a trace. The live test still checks all of them from 0.5.0. The upgrade from protocol

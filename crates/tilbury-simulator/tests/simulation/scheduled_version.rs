@@ -81,17 +81,14 @@ fn version_waits_while_an_election_can_leave_it_without_a_quorum() {
     assert_eq!(report.switched_block_count, 0, "{report}");
 }
 
-/// Such a seat can complete the quorum of signals, as in seed 407. Only the outdated nodes then stop.
+/// An election seats the outdated forger beside an outdated honest seat, and its signal completes the quorum.
 #[test]
 fn forged_signal_of_an_outdated_seat_can_switch_the_version() {
-    let report = run_variants(4, |scenario| {
-        schedule_latest_version(scenario);
-        scenario.swap_count = 0;
-        scenario.handoff_count = 4;
-        // Four of the seven seats are upgraded, and the quorum is five.
-        scenario.upgraded_nodes = scenario.list_nodes().into_iter().filter(|node| !(0..3).contains(node)).collect();
-        scenario.byzantine_validators = vec![(0, Strategy::Equivocate)];
-    });
+    let forged_scenario = Scenario::generate(407);
+    // Another scenario would need another seed.
+    assert_eq!(forged_scenario.byzantine_validators, [(5, Strategy::Equivocate)]);
+    assert!(!forged_scenario.upgraded_nodes.contains(&5));
+    let report = run_variants(1, |scenario| *scenario = forged_scenario.clone());
     assert!(report.switched_block_count > 0, "{report}");
 }
 
