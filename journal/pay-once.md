@@ -39,6 +39,37 @@ With four assets, each has a quota of 75 million, 90 million with short keys, an
 - A paid name that is retried after its deadline, at gateways that miss its key, is `unknown`. Release 0.5.0 searched the account's receipts, and reported it as paid.
 - A file's refund row costs a second fee ([upgrade-double-payments.md](upgrade-double-payments.md)).
 
+## Speed
+
+`benchmarks/payers/service` offers orders for 20 s to services on 4 cores of an idle 32-core machine, with 4 validators on loopback. The chain's p99 is that of 100 payments/s of another account at the same time. Every order was paid.
+
+| load | the service's p99 in three runs | the chain's | CPU time per order |
+|---|--:|--:|--:|
+| 20,000 payouts/s | 3,019, 2,014, 2,131 ms | 2,807, 1,976, 2,061 ms | 98 to 105 µs |
+| 2,000 exchanges/s | 1,572, 1,554, 1,557 ms | 1,526, 1,524, 1,525 ms | 406 to 454 µs, and 185 to 190 at the dealer |
+
+The first run misses the aim of 200 ms by 12. The service's code was not changed for this: the earlier 12,000 to 14,700/s came from cores that it shared. Its profile is flat, with 31% in the kernel and 9% in two functions of the allocator.
+Why the chain's own p99 rises by 450 to 1,300 ms under that load is not traced. The load starts as a step.
+
+A file's parts cannot be sent together, because another run's part N would make part N + 1 a repetition. Waiting for each direct-child proof took 11.6 s for 100,000 rows. With commit certificates it takes 6.93, 6.41 and 6.60 s, against 7.65, 7.42
+and 7.02 s of 0.5.0, alternately on 4 busy cores. The limit for seven parts is about 6 s: a slot for each, and one more for the last proof.
+
+`benchmarks/payers/interfaces.js` offers all orders at once. These are the median and the range of three p99s in seconds. The chain, the payer and the load shared 4 cores of a busy machine.
+
+| interface | 1 | 100 | 100,000 |
+|---|--:|--:|--:|
+| command | 1.66 (1.14-1.70) | 1.18 (1.04-1.60) | 6.5 (6.5-7.2) |
+| Rust SDK | 1.37 (1.06-1.61) | 1.28 (1.22-1.50) | 2.8 (2.6-3.4) |
+| service | 1.20 (1.17-1.48) | 1.60 (1.00-1.71) | 6.7 (5.9-8.5) |
+| npm | 1.50 (1.50-1.78) | 1.68 (1.54-1.72) | 28.0 (26.6-28.2) |
+
+An earlier run on a busier machine took 6.7, 3.4, 11.2 and 40.6 s for 100,000. npm is the slowest, because it signs one transaction per order on one thread. A third of its time is signing, and a sixth is the engine with its JSON.
+
+## The options of `transfer`
+
+The aim was 20 of its 40 options. `-h` now lists 20, but the command still accepts all. Moving files and refunds to commands of their own would leave about 30, because most concern the connection, the keys and the signature.
+Reaching 20 means deleting features such as `--validity-s`, `--proof` and `--finality`, which would break scripts of 0.5.0 for no gain of theirs. That is not done.
+
 ## The changeover
 
 A name that 0.5.0 has used looks new once the ledger has forgotten it, and 0.5.0 can still pay after the switch to version 6. So on a chain that has started earlier, or

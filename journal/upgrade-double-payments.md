@@ -62,8 +62,9 @@ refuse that. The record is a transfer of 0, which fails. A transfer of one unit 
 
 ## Reproductions
 
-[The patch](patches/reproductions-paying-once.patch) applies after [that of the consumers](patches/reproductions-receiving-once.patch). Only its author has checked that it keeps each trigger.
-Of the 81 cases of `@payers` and `@queries`, 42 passed with `TILBURY_NEW_ORDER=1` alone, and 9 showed their bug. RESULTS
+[The patch](patches/reproductions-paying-once.patch) applies after [that of the consumers](patches/reproductions-receiving-once.patch). A model that did not write it has read it. It found a case that could no longer fail, and the weaker trigger below.
+Of the 81 cases of `@payers` and `@queries`, 42 passed with `TILBURY_NEW_ORDER=1` alone, and 9 showed their bug; two of those were the faults above. With the fixes and the patch, all 81 and their controls exit with 0.
+One of them does not count, because its original trigger still pays twice.
 
 | cases | adaptation |
 |---|---|
@@ -73,7 +74,7 @@ Of the 81 cases of `@payers` and `@queries`, 42 passed with `TILBURY_NEW_ORDER=1
 | `placed_hold_reported_as_never_executed`, `failed_exchange_name_pays_again` | The amounts leave the price of the name. |
 | `locked_journal_exits_1_after_paying` | The second command is suspended with the lock of the trusted state. |
 | `exchange_repeats_order_of_earlier_release`, `cancel_misses_batch_of_previous_release`, `service_reports_paid_order_as_failed` | Release 0.5.0 replaces the running program of 0.3.0 or 0.4.0. |
-| five with a terminal or a bridge | Lanes are assigned, references have nonces, and an imported invoice is `recorded`. |
+| six with a terminal or a bridge | Lanes are assigned, references have nonces, and an imported invoice is `recorded`. |
 
 ## Replaced tests
 
