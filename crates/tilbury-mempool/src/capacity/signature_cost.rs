@@ -2,7 +2,7 @@
 //! one signature can cover many legs.
 
 /// Weight below which a job's fixed cost hides the cost per signature.
-const MIN_SAMPLE_COUNT: u64 = 128;
+pub(super) const MIN_SAMPLE_COUNT: u64 = 128;
 /// Weight at which the older half of the history is forgotten.
 const WINDOW_COUNT: u64 = 100_000;
 /// Maximum factor by which one job counts as slower than the mean, so that a paused process spoils no estimate.
