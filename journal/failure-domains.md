@@ -43,12 +43,13 @@ The command above, on 32 quiet cores. The rows include other changes of the same
 | 0.5.0, with a fleet that compared nothing | 2,848; 3,166; 3,232 | | |
 | feeds, domains and moves | 2,728; 2,208; 2,765 | 3,147; 5,251; 3,558 | 86; 98; 78 |
 | and the first two changes for payers | 2,397; 2,251; 2,230 | 2,592; 2,558; 2,515 | 207; 85; 52 |
+| and the retry in another region, with new flow control and earlier announcements | 2,178; 2,158; 2,965 | 2,514; 2,464; 3,253 | 80; 95; 113 |
 
-**The target of 2,200 is missed, and the rest is before finality.** Transfers without a terminal, which end at a gateway's finality, had 2,304, 2,262 and 2,213 in the third row.
+**The target of 2,200 is met in two runs of three, and the rest is before finality.** Transfers without a terminal, which end at a gateway's finality, had 2,107, 2,130 and 2,747 in the last row.
 
-- In each of those runs, one proposer's cap began just before its slot. The backup built the block 350 ms late, so the previous block was final after 1,470 to 1,630 ms instead of 950. One block is 1.7% of the run.
-  The two bad runs of the second row had a gap of 1.7 and 2.0 s in the whole chain's finality.
-- The two seconds around the start of each cap have a p99 of 2.3 to 2.8 s, because a payer learns of the delay after about 350 ms.
+- In each run of the third row, which was traced, one proposer's cap began just before its slot. The backup built the block 350 ms late, so the previous block was final after 1,470 to 1,630 ms instead of 950. One block is 1.7% of the run.
+  Each of the three runs above 2,700 had a gap of 1.7 to 2.0 s in the whole chain's finality, whose cause is not traced.
+- The two seconds around the start of each cap have a p99 of 2.2 to 3.3 s, because a payer learns of the delay after about 350 ms.
 
-**Failover.** After the region died, 99% of its terminals were current within 0.27 to 0.29 s in five runs. The sixth had 4.5 s. That figure counts from the latest fault of any kind, so it probably includes
+**Failover.** 99% of the terminals that lost a connection were current within 0.27 to 0.29 s in five runs, within 4.5 s in one, and within 4.9 s in each of the last three. The median was at most 0.32 s. That figure counts from the latest fault of any kind, so it probably includes
 the time until a capped gateway closed its connections. With 2,200 terminals behind five edges on four busy cores, the p99 after the death of an edge was 1.46 s, in one run.
