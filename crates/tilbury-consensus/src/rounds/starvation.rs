@@ -15,6 +15,8 @@ use crate::votes::Votes;
 pub(crate) struct Starvation {
     /// The last round whose first seat's proposal was incomplete or unexecuted, with the time at which that began.
     wait: Option<(RoundId, u64)>,
+    /// The last round whose first seat's proposal this node has executed.
+    executed_round: Option<RoundId>,
     /// The last round in which this node was starved.
     starved_round: Option<RoundId>,
     /// The last round in whose order this node was first while a quorum listed it as late.
@@ -38,7 +40,15 @@ impl Starvation {
         let proposal = rounds.get_order().first().and_then(|seat| rounds.iterate_seat_proposals(round, *seat).next());
         let Some(proposal) = proposal else { return self };
         let block = proposal.content.block;
-        let is_behind_quorum = match view.tree.get_branch(block) {
+        let branch = view.tree.get_branch(block);
+        if branch == Branch::Executed {
+            self.executed_round = Some(round);
+        }
+        // After a sync or a restart, the quorum's own seats execute the block again. If they yielded too, none would propose.
+        if self.executed_round == Some(round) || view.is_restored {
+            return self;
+        }
+        let is_behind_quorum = match branch {
             Branch::WithoutBatches => pending.find_quorum(&Claim::Certificate(proposal.content)).is_some(),
             Branch::Available => votes
                 .iterate_attestations()
