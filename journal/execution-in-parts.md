@@ -111,6 +111,5 @@ Without those rules, all three variants exceeded a stall of 3,000 ms in every se
 
 ## What remains
 
-- A node follows one seat per round. If the first seat announces and then yields or falls silent, the next seat's block costs two executions in a row, where 0.5.0 overlapped them.
-  Following a backup once its turn is due would save one execution in each round of a withholding seat, too. It needs a new bound on the work that a round can cause.
+- [A later entry](slow-proposers.md) starts the parts earlier, and follows the seat that replaces a yielding one.
 - At the slot, the proposer waits for the verification jobs that are under way, so that no transfer misses the block. On saturated cores, that wait and the last part took the 70 ms above.

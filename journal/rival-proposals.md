@@ -48,9 +48,9 @@ The aim of at most 1.5 builds per block was missed in two of three runs with 45 
 
 ## In the simulator
 
-No test reproduces the stall of 0.5.0 yet. [`patches/ignore-ledger-load.patch`](patches/ignore-ledger-load.patch) adds a mutation that turns off the wait, the empty blocks and the order of CPU work. With it, `starved-seats` with 15 seats did not
-violate P4 in the few seeds that ran for 45 s, probably because execution in parts hides most of the time. Seven seats with executions of 400 to 550 ms did in seed 23, but only before the first final block, which is too weak for a test.
-The next step is 45 seats whose speeds differ, of which 14 withhold proposals.
+The mutation `RestoreRivalProposals` turns off the parts before the slot, the wait, the empty blocks, the cancellation and the order of CPU work. It also lacks 0.5.0's wait for two average executions. With it, `starved-seats` with 15 seats
+builds 1.8 blocks per height, as the four real seats did, and keeps P4. **The stall also needs signatures that compete with the ledger:** with 120 µs per execution and 100 µs per signature, seeds 0 and 1 violate P4 after 8 s. Without the mutation,
+their longest stalls are 1,725 and 1,775 ms. An earlier mutation had kept the parts, which hid the stall.
 
 The 4-seat overload test with 100 µs per execution had a p99 of 3,543, 3,498, 3,551 and 3,473 ms in seeds 0 to 3, and 3,532, 3,218, 3,269 and 5,639 without the wait and the order of CPU work. So these rules remove the worst runs, and can
 lengthen the admission queue of the best ones. The cause of that is not traced.

@@ -41,5 +41,5 @@ Three more runs of the four real seats had that rule, and the later changes of a
 | 187 s | 366 ms | 147,116 | 5,280 to 11,699 | 1,169,872 |
 | 158 s | 439 ms | 131,830 | 5,078 to 11,853 | 1,081,788 |
 
-The bench reported no violated promise in any. So yielding removes only part of the cost: the one quiet run is still slower than that without skipping, and has refusals. Those causes are not traced. With four seats, the slow one has a quarter
+The bench reported no violated promise in any. So yielding removes only part of the cost: the one quiet run is still slower than that without skipping, and has refusals. [A later entry](slow-proposers.md) traces those causes. With four seats, the slow one has a quarter
 of the turns, and one more slow seat sets the capacity.
