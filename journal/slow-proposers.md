@@ -28,7 +28,8 @@ Each row adds to the previous one, so only the differences show what a change ga
 | A seat that has announced ignores the late lists | 2,019; 2,686; 3,245 | 1,895; 1,904; 1,970 | Replaced, because a seat whose link fails would keep its turn too ([patch](patches/announced-seat-ignores-lists.patch)) |
 | Yield while still executing a block that a quorum has voted for | 1,899; 1,924; 2,655 | 1,905; 1,910; 1,937 | Kept. The lists need the execution to end first |
 | Instead of ignoring the lists: only slow executions no longer count for such a seat | 1,899; 1,924; 2,665 | 1,908; 1,954; 3,255 | Kept |
-| **A backup's announcement never displaces that of a seat which still has its turn** | 1,899; 1,924; 2,204 | 1,908; 1,954; 2,019 | Kept. Following the backup had reverted a block whose proposal was about to arrive. It forgoes about 50 ms behind a seat that announces and withholds |
+| A backup's announcement never displaces that of a seat which still has its turn | 1,899; 1,924; 2,204 | 1,908; 1,954; 2,019 | Kept. Following the backup had reverted a block whose proposal was about to arrive. It forgoes about 50 ms behind a seat that announces and withholds |
+| **A seat that begins to yield cancels its build** | 1,886; 1,903; 1,925 | 1,909; 1,910; 1,926 | Kept. It had proposed beside its backup. This row also has the new capacity controller, with which one seed had 3,184 ms before |
 
 These were not kept:
 

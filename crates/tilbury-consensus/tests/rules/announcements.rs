@@ -273,6 +273,17 @@ fn first_seat_that_has_yielded_stops_its_preparation_and_does_not_take_its_turn_
 }
 
 #[test]
+fn seat_that_yields_during_its_build_does_not_propose() {
+    let mut node = TestNode::new(1);
+    node.is_held = |input| matches!(input, Input::BlockBuilt(_));
+    node.wait_until(SLOT_MS);
+    node.edit_status = Box::new(|_, status| list_first_seat_as_late(status));
+    node.wait_until(SLOT_MS + 300);
+    node.release_held_inputs();
+    assert!(node.has_effect(|effect| matches!(effect, Effect::CancelBuild)) && node.find_proposal(1).is_none());
+}
+
+#[test]
 fn execution_ahead_of_the_proposal_counts_in_the_reported_execution_time() {
     let (mut node, block) = (TestNode::new(0), TestBlock::from_genesis().build_child(1, &[]));
     node.wait_until(SLOT_MS + 250);
