@@ -61,3 +61,6 @@ A model that wrote none of these fixes read them, and found the replaced tests a
 | `known_issue_c_library_of_the_release_profile_aborts`, which read `Cargo.toml` | `aborting_build.c`, against the built library | the profile still aborts |
 | `known_issue_lost_signer_file_forgets...` | the same, on a chain that is no test network | a test network keeps the short wait |
 | `known_issue_replaced_index_hides_a_receipt` | the same accident, which shows the miss, and `denial_names_no_height_that_only_the_archive_has` | the fix is in what the gateway claims |
+
+The tests of `archive_with_a_gap`, `damaged_receipt_file` and `incomplete_segment` also changed with their fixes, and the first now waits 60 s instead of 5. A tester who wrote none of this read all nine, and found them as strict.
+It also tried to refute the arguments for `renewal_extends_a_handover` and `slash_retired_signers`, and could not.
