@@ -106,7 +106,7 @@ Scaled-down plans ran with `run-host` on loopback addresses of one busy machine.
 - A shard with 3,000 terminals had at most 8,894 open files, against a bound of 15,512. A gateway had 3,592 against an estimate of 3,103, which had spread the second subscriptions evenly.
   The estimate now puts each at the nearest gateway of another region, as the SDK does. It then showed 17,195 files at one of Virginia's two gateways, because eight of nine
   terminals in London listed the same one. They now take turns, which gives 11,648.
-- **Not rehearsed:** real delays between hosts, nodes with 100 million accounts, and 30,000 terminals at once.
+- The first runs on 80 machines then needed no change of the harness. With 100 million accounts, the last node had loaded its state 163 s after the plan was written.
 
 ## The commands for 80 machines
 
@@ -143,6 +143,8 @@ benchmarks/scenarios/run-host bin/tilbury plan.json "$HOST_NAME" "$DATA_DIRECTOR
 bin/tilbury bench report --plan plan.json --report surge.json --plot surge.svg FETCHED_DIRECTORY/*/surge
 ```
 
+- Synchronize the clocks, which differed by up to 100 ms, and apply `deploy/90-tilbury.conf` on every machine.
+- If the CPUs have AVX-512, give `run-host` on the nodes' machines a launcher that preloads `hide_avx512.so`. `--node-executable` would do that too, but then the gateways state no failure domain.
 - Keep a copy of each plan, since its report needs it. Give each run its own subdirectory.
 - Run the smoke test first. A node that cannot start is reported only at the end of a run.
 - The data directory needs 8 GB with 10 million accounts, and 20 GB with 100 million.

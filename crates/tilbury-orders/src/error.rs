@@ -19,7 +19,7 @@ pub enum IdError {
     )]
     #[strum(serialize = "unsupported_version")]
     NeedsPermanentKeys(u16),
-    /// The account has no [`Changeover`].
+    /// The account has no [`Changeover`](crate::Changeover).
     #[error(
         "release 0.5.0 or an earlier one can have paid this ID, and the chain has forgotten its keys. Stop those payers \
          of the account, run `tilbury account change-over` once, and give its file to each payer"
