@@ -109,6 +109,30 @@ The files of flow control had 47 constants and have 35. A change of the mix gain
 
 On 80 machines, with every other change of that day, the surge to 250,000/s had a p99 of 2,107 ms, from 2,779. That is one run each.
 
+## Real processes
+
+Four seats and two gateways on a quiet AMD EPYC, with three alternating runs per build. *Before* is 12b7f784. *After* is 60749bc3, which also has the earlier announcements. In the floods, a seat has one core, and 50,000 accounts send for 12 s.
+The *small payers* are 500 other accounts with random arrivals of 1/s each, which do not retry. The generator reached only about 500,000/s of the planned 1,200,000.
+
+| case | figure | before | after |
+|---|---|---|---|
+| 20,000/s to 250,000/s at once, 4 cores | refused | 0; 0; 0 | 0; 0; 0 |
+| | the worst second's p99, s | 2.2; 2.2; 2.2 | 2.0; 2.0; 2.0 |
+| 330,000/s | goodput, 1,000/s | 82; 89; 90 | 94; 92; 100 |
+| | deviation of the block size over its mean | 0.18; 0.14; 0.32 | 0.05; 0.18; 0.13 |
+| | small payers refused, % | 28; 20; 23 | 16; 16; 14 |
+| about 500,000/s | goodput | 87; 82; 96 | 95; 94; 104 |
+| | small payers refused, % | 23; 23; 18 | 16; 11; 8 |
+| 500,000/s with retries, 1,100,000/s in all | goodput | 78; 93; 96 | 94; 90; 93 |
+| | small payers refused, % | 25; 19; 17 | 17; 17; 16 |
+
+After the change, no pause exceeded 1.1 s, no node 1.1 GiB in a flood, and the p99 was normal 1 s after each flood.
+
+**The small payers miss their target by far, in both builds.** Each flood account gets 1.9 transfers per second here, and usage decays by 1.33. So the refused rank stays as low as a payer's random bursts for the whole flood. That is my calculation; a chain of 250,000/s
+gives each account 5 per second. [The earlier measurement](fair-admission.md) had 1.0 to 1.2% with another generator, and I have not traced the difference.
+
+The Zipf payers of `bench` had a p99 of 8 to 12 s in both builds. Their latency falls by a second with each second of the flood, so some of them, presumably the largest, get nothing until it ends. A rank remembers about 12 s of traffic, and the flood's accounts never reach theirs.
+
 ## A payroll on full links
 
 One transaction of 16,384 legs filled the delivery limit until its echo, timed out after 100 ms, went to three relays, and lowered the limit to its minimum. It now travels beside the limit, one at a time, with a timeout in proportion to its size, and other batches avoid its relay.
