@@ -75,6 +75,7 @@ A trial run with the seed 9300 found T4, T5 and faults of the harness, and is no
 | [The payers' patch](patches/reproductions-paying-once.patch) | It did not apply, and `terminal_releases_on_fork_without_cross_check` could no longer fail. Both are corrected. `outage_hides_row_paid_by_hand` has lost its trigger, and no longer counts. Two cases now start from keyed receipts of 0.5.0, which is easier than those of 0.3.0. |
 | The replaced tests of [known-losses.md](known-losses.md), and three that its table omitted | As strict. Only one unit test has the lease wait of a chain that is no test network. |
 | The restored checks of [end-of-old-programs.md](end-of-old-programs.md), and the patch for connections | As strict or stricter. |
+| The eight changed tests of flow control | Seven keep their accident, with the new controller's exact values. `transactions_above_a_lowered_block_limit_…` now avoids the recovery that its three idle slots would start, so it no longer covers a transaction above the recovery's window. |
 
 These were read, and not run. The arguments for `renewal_extends_a_handover` and `slash_retired_signers` hold. Two of [earlier-consumers.md](earlier-consumers.md) are narrower than their known issues, so those are no assumptions:
 
@@ -88,4 +89,5 @@ These were read, and not run. The arguments for `renewal_extends_a_handover` and
 - Stored tills of 0.5.0 in npm and C, releases before 0.5.0, and the changeover of an account with pruned receipts.
 - Shared accounts, joined transactions and PKCS#11.
 - Whether the record really had pending receipts of a replaced block, or compact batches. The load permits both, but the record does not show them.
+- The code of the tests that the payers' last changes replaced. Only their tables were read.
 - Cases without a label that expect `released` or a bridge's payout. They are not adapted to nonces and assignments, so some may pass without testing anything.
