@@ -71,3 +71,8 @@ therefore serve fewer feeds than real ones: 10,000 open invoices with three gate
 On four busy cores, five seats and five gateways carried 300/s with the reference delays and the faults of `national-region-failure`. In one run, the time from receipt to release, verification included, had a median of 2 ms and
 a p99 of 34. Submit to verified had a p99 of 1,885, and 1,800 for the bridge. The earlier runs of this kind, with ten seats and ten gateways and no fault, had 1,942 and 2,419.
 At 20,000/s the median is under 1 ms; [failure-domains.md](failure-domains.md#results) has those runs. Each new test of the SDK failed with its rule removed.
+
+## A test of the harness
+
+`verifies_every_transfer_across_handoffs` asserted that the comparison takes a round trip, to show that the fleet's latency includes it. That is no longer true with direct-child finality, and the assertion failed.
+`latency_includes_the_comparison_of_gateways` asserts the same 40 ms with commit certificates, whose announcement cannot precede the proof. Its p99 was 174 to 180 ms in four runs, with a round trip of 200. Nobody else has read this change.

@@ -19,8 +19,6 @@ fn verifies_every_transfer_across_handoffs() {
     assert_eq!(report["handoff_count"], report["handoffs"].as_array().unwrap().len());
     // A quorum of 3 seats spans both regions, and needs the proposal, the acks and the votes.
     assert!(report["stages_ms"]["proposed_to_justified"]["p50"].as_f64().unwrap() >= 40.0);
-    // A terminal compares each block with the gateway of the other region.
-    assert!(report["stages_ms"]["received_to_verified"]["p99"].as_f64().unwrap() >= 40.0);
     let recipients = report["recipients"].as_object().unwrap();
     let verified_counts = recipients.values().map(|figures| figures["verified_count"].as_u64().unwrap());
     assert!(verified_counts.clone().all(|count| count > 0), "{recipients:?}");
@@ -34,6 +32,18 @@ fn verifies_every_transfer_across_handoffs() {
         assert!(workspace.get_path().join(path).metadata().unwrap().len() > 100, "{path}");
     }
     assert_eq!(workspace.count_processes(), 0);
+}
+
+/// A gateway announces a commit certificate when it pushes that proof, so the terminals of at least one region wait a one-way
+/// delay for the other region's announcement.
+#[test]
+fn latency_includes_the_comparison_of_gateways() {
+    let workspace = Workspace::create();
+    workspace.write_file("network.json", json!({"regions": ["east", "west"], "round_trip_ms": [[2, 200], [200, 2]]}));
+    let report = workspace.run_bench("--duration-s 14 --network network.json --finality commit");
+    assert_all_verified(&report);
+    let comparison_ms = &report["stages_ms"]["received_to_verified"];
+    assert!(comparison_ms["p99"].as_f64().unwrap() >= 40.0, "{comparison_ms}");
 }
 
 #[test]
