@@ -76,3 +76,20 @@ remove these 191 ms of that run's 784 ms above the target, and raise no throughp
 - Two later blocks of that run had 111,131 and 150,800 transfers, from proposers that were 230 ms late after blocks of 262,000 and more. The cause is not traced.
 - A proposer whose link is capped just before its slot loses to its backup after 350 ms. In some runs of a failing region, finality then pauses for up to 2 s. That is not traced either.
 - A backup's build cannot be interrupted, so it executes the winner late. That matters only in small sets.
+- Of 20,000 seeds before the last two fixes, seed 1006357 fails for another reason. A wiped node is active again 2.2 s before the simulator's limit of four terms, and the run needs 3 s of uptime. Its slots last 250 ms.
+
+## Checks of the final code
+
+10,000 fresh seeds passed. Another 10,000 hit the time limit of a machine whose host withheld a third of its CPU time, and have no result.
+
+The p99 in ms with 45 simulated seats, for seeds 0 and 1. Each release ran in its own simulator. The first two rows precede the last two fixes.
+
+| scenario | 0.5.0, both seeds together | now |
+|---|--:|--:|
+| `slow-cpus` | 1,962 | 1,920; 1,853 |
+| `slow-disks` | 1,927 | 1,873; 1,871 |
+| `slow-links` | 1,895 | 1,842; 1,842 |
+| `wrong-clocks` | 1,893 | 1,841; 1,841 |
+| `capped-links` | 1,936 | 1,876; 1,895 |
+| `votes-200` | 2,075 | 2,018; 2,035 |
+| `votes-400` | 2,564 | 2,528; 2,509 |
