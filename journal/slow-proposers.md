@@ -93,3 +93,5 @@ The p99 in ms with 45 simulated seats, for seeds 0 and 1. Each release ran in it
 | `capped-links` | 1,936 | 1,876; 1,895 |
 | `votes-200` | 2,075 | 2,018; 2,035 |
 | `votes-400` | 2,564 | 2,528; 2,509 |
+
+A model that did not write the change read the new form of `fourteen_prolonging_neighbours`, and found it as strict: only its evidence of the attack has changed. Seed 1006357 still fails on the final code, and is now `known_issue_wiped_node_returns_late_in_short_terms`.
