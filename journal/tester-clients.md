@@ -91,3 +91,7 @@ These were read, and not run. The arguments for `renewal_extends_a_handover` and
 - Whether the record really had pending receipts of a replaced block, or compact batches. The load permits both, but the record does not show them.
 - The code of the tests that the payers' last changes replaced. Only their tables were read.
 - Cases without a label that expect `released` or a bridge's payout. They are not adapted to nonces and assignments, so some may pass without testing anything.
+
+## T2 behind an edge
+
+`lane assign` now asks with `?all_replies=true`, for which an edge fails unless each of its gateways answers. An edge of 0.5.0 refuses that parameter, which counts as no answer. The tester's script passes with `--edge`, and it has not read this fix.

@@ -17,14 +17,19 @@ const ROLE: &str = "bridge";
 /// Gateways store no higher counter, so no claim of release 0.5.0 supersedes this one.
 const FINAL_COUNTER: u64 = i64::MAX.cast_unsigned();
 
-/// Sends the claim `counter` to every gateway of `pool`, and returns the replies. With zero, it replaces no claim.
-async fn send_claim(pool: &GatewayPool, lane_id: LaneId, counter: u64) -> Vec<Result<PositionReply, GatewayError>> {
+/// Sends the claim `counter` to `path` of every gateway of `pool`, and returns the replies. With zero, it replaces no claim.
+async fn send_claim(
+    pool: &GatewayPool,
+    path: &str,
+    lane_id: LaneId,
+    counter: u64,
+) -> Vec<Result<PositionReply, GatewayError>> {
     let LaneId { chain_id, address, lane } = lane_id;
     // An even nonce denotes a database. A sink counts as replaced if its cursor is not above `next_sequence`.
     let position = Position { address, lane, counter, nonce: 0, next_sequence: counter };
     let body = encode(&position.sign(&chain_id, Sha256::digest(ROLE).into()));
     let send_request = async |gateway: &Gateway| {
-        let request = gateway.post_binary(paths::POSITIONS, body.clone());
+        let request = gateway.post_binary(path, body.clone());
         let result = limit_response_time(SubscriptionConfig::default().response_timeout, request).await;
         result.inspect_err(|error| tracing::warn!(%gateway, %error, "cannot exchange the claim for bridges of 0.5.0"))
     };
@@ -36,15 +41,17 @@ async fn send_claim(pool: &GatewayPool, lane_id: LaneId, counter: u64) -> Vec<Re
 /// Neither answer is a proof: a gateway can lose a position, and a stranger can leave one at an open gateway.
 pub async fn may_have_earlier_consumer(pool: &GatewayPool, lane_id: LaneId) -> bool {
     // A sink leaves only a claim, and a database also leaves a position with its own secret.
-    send_claim(pool, lane_id, 0).await.iter().any(|result| match result {
-        Ok(reply) => reply.has_other_consumer || (1..FINAL_COUNTER).contains(&reply.latest.position.counter),
-        // This server stores no positions.
-        Err(GatewayError::Refused(error)) if error.code == ErrorCode::NotFound => false,
-        Err(_) => true,
+    send_claim(pool, &format!("{}?all_replies=true", paths::POSITIONS), lane_id, 0).await.iter().any(|result| {
+        match result {
+            Ok(reply) => reply.has_other_consumer || (1..FINAL_COUNTER).contains(&reply.latest.position.counter),
+            // This server stores no positions.
+            Err(GatewayError::Refused(error)) if error.code == ErrorCode::NotFound => false,
+            Err(_) => true,
+        }
     })
 }
 
 /// Makes the gateways of `pool` tell each bridge of release 0.5.0 that starts on `lane_id` that it is replaced.
 pub async fn replace_earlier_bridges(pool: &GatewayPool, lane_id: LaneId) {
-    send_claim(pool, lane_id, FINAL_COUNTER).await;
+    send_claim(pool, paths::POSITIONS, lane_id, FINAL_COUNTER).await;
 }

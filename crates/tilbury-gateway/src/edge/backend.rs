@@ -23,7 +23,7 @@ use super::proofs::UpstreamProofs;
 use super::retention::intersect_height_ranges;
 use super::submissions::Submissions;
 use super::upstream::{RequestKind, Upstream, decode_json};
-use crate::backend::{Backend, BacklogPage};
+use crate::backend::{Backend, BacklogPage, RequiredReplies};
 use crate::failure::{Failure, Result};
 use crate::limits::Limits;
 use crate::prover::MAX_EVENT_LAG;
@@ -172,8 +172,8 @@ impl Backend for EdgeBackend {
         self.submissions.submit_transactions(transactions).await
     }
 
-    async fn exchange_position(&self, signed: SignedPosition, first_reply: bool) -> Result<PositionReply> {
-        self.positions.exchange_position(signed, first_reply).await
+    async fn exchange_position(&self, signed: SignedPosition, replies: RequiredReplies) -> Result<PositionReply> {
+        self.positions.exchange_position(signed, replies).await
     }
 
     async fn serve_node_request(self: Arc<Self>, request: Request, _handler: Next) -> Result<Response> {

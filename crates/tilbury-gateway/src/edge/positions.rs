@@ -11,10 +11,12 @@ use tilbury_client::{GatewayError, limit_response_time};
 use tilbury_terminal::position::{PositionReply, SignedPosition};
 use tilbury_types::{ChainId, decode, encode};
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
 use super::gateway_link::UpstreamRequest;
 use super::upstream::Upstream;
+use crate::backend::RequiredReplies;
 use crate::failure::{Failure, Result};
 
 /// Each gateway has its own limit, so that one which does not answer delays no request to another.
@@ -30,21 +32,42 @@ pub(super) struct PositionForwarder {
     permits: Vec<Semaphore>,
 }
 
+/// Returns the reply of each gateway that stores positions, or fails if one of them gives none.
+async fn collect_all_replies(
+    mut requests: FuturesUnordered<JoinHandle<std::result::Result<PositionReply, GatewayError>>>,
+) -> Result<Vec<PositionReply>> {
+    let mut replies = Vec::new();
+    while let Some(result) = requests.next().await {
+        match result.map_err(Failure::new_internal)? {
+            Ok(reply) => replies.push(reply),
+            Err(GatewayError::Refused(error)) if error.code == ErrorCode::NotFound => {}
+            Err(error) => {
+                let message = format!("a gateway of the edge has not answered for the position: {error}");
+                return Err(Failure::new(ErrorCode::NotCaughtUp, message));
+            }
+        }
+    }
+    Ok(replies)
+}
+
 impl PositionForwarder {
     pub(super) fn new(upstream: Arc<Upstream>, chain_id: ChainId) -> Arc<Self> {
         let permits = upstream.links.iter().map(|_| Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)).collect();
         Arc::new(Self { upstream, chain_id, permits })
     }
 
-    /// Returns the merged replies of the gateways. With `first_reply`, it waits for only one.
+    /// Returns the merged replies of the gateways.
     pub(super) async fn exchange_position(
         self: &Arc<Self>,
         signed: SignedPosition,
-        first_reply: bool,
+        required: RequiredReplies,
     ) -> Result<PositionReply> {
         // The tasks outlive the call, so that a slower gateway stores the position too.
         let spawn_request = |index| tokio::spawn(self.clone().send_position(index, encode(&signed)));
         let mut requests: FuturesUnordered<_> = (0..self.permits.len()).map(spawn_request).collect();
+        if required == RequiredReplies::All {
+            return Ok(self.merge_replies(signed, collect_all_replies(requests).await?));
+        }
         let (deadline, mut replies) = (Instant::now() + COLLECTION_TIMEOUT, Vec::new());
         let mut failure = Failure::new(ErrorCode::NotFound, "the edge's gateways store no positions");
         while replies.is_empty() {
@@ -65,15 +88,21 @@ impl PositionForwarder {
                 None => return Err(failure),
             }
         }
-        while !first_reply && let Ok(Some(result)) = timeout_at(deadline, requests.next()).await {
+        while required == RequiredReplies::Timely
+            && let Ok(Some(result)) = timeout_at(deadline, requests.next()).await
+        {
             replies.extend(result.map_err(Failure::new_internal)?);
         }
+        Ok(self.merge_replies(signed, replies))
+    }
+
+    fn merge_replies(&self, signed: SignedPosition, replies: Vec<PositionReply>) -> PositionReply {
         let has_other_consumer = replies.iter().any(|reply| reply.has_other_consumer);
         // A forged position with a higher `counter` must not hide a valid one.
         let later_positions =
             replies.into_iter().map(|reply| reply.latest).filter(|it| signed.is_superseded_by(it, &self.chain_id));
         let latest = later_positions.max_by_key(|later| later.position.counter);
-        Ok(PositionReply { latest: latest.unwrap_or(signed), has_other_consumer })
+        PositionReply { latest: latest.unwrap_or(signed), has_other_consumer }
     }
 
     async fn send_position(

@@ -8,6 +8,7 @@ use tilbury_types::decode;
 use super::admission::Client;
 use super::request::{BufferedBody, Query};
 use super::response::{Binary, BinaryBody};
+use crate::backend::RequiredReplies;
 use crate::failure::Result;
 use crate::service::SharedService;
 
@@ -18,6 +19,9 @@ pub(super) struct PositionQuery {
     /// Whether an edge answers as soon as one of its gateways has.
     #[serde(default)]
     first_reply: bool,
+    /// Whether an edge fails unless each of its gateways answers.
+    #[serde(default)]
+    all_replies: bool,
 }
 
 /// Stores a consumer's signed position, and returns the latest one that the same consumer has signed.
@@ -33,5 +37,10 @@ pub(super) async fn exchange_position(
     let signed: SignedPosition = decode(body.get_bytes())?;
     drop(body);
     client.check_accounts([signed.position.address])?;
-    Ok(Binary::encode(&service.backend.exchange_position(signed, query.first_reply).await?))
+    let replies = match query {
+        PositionQuery { all_replies: true, .. } => RequiredReplies::All,
+        PositionQuery { first_reply: true, .. } => RequiredReplies::First,
+        _ => RequiredReplies::Timely,
+    };
+    Ok(Binary::encode(&service.backend.exchange_position(signed, replies).await?))
 }

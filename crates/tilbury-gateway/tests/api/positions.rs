@@ -55,6 +55,28 @@ async fn failing_or_paused_gateway_hides_no_position_from_an_edge() {
     assert_eq!(exchange_position(&healthy, 3).await, sign_position(&healthy, 5));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn edge_that_needs_all_replies_fails_with_one_of_its_gateways() {
+    let (damaged, mut healthy) = (ScriptedChain::start(), ScriptedChain::start());
+    std::fs::create_dir(damaged.directory.path().join("positions.db")).unwrap();
+    healthy.start_edge(&[&damaged.address, &healthy.address.clone()]);
+    assert_eq!(exchange_position(&healthy, 3).await, sign_position(&healthy, 3));
+
+    let path = format!("{}?all_replies=true", paths::POSITIONS);
+    let result = send_request(healthy.build_binary_post(&path, encode(&sign_position(&healthy, 3)))).await;
+    assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::NotCaughtUp));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn edge_that_needs_all_replies_returns_the_latest_position() {
+    let (first, mut second) = (ScriptedChain::start(), ScriptedChain::start());
+    exchange_position(&first, 5).await;
+    second.start_edge(&[&first.address, &second.address.clone()]);
+    let path = format!("{}?all_replies=true", paths::POSITIONS);
+    let response = send_request(second.build_binary_post(&path, encode(&sign_position(&second, 3)))).await;
+    assert_eq!(decode::<PositionReply>(&response.unwrap()).unwrap().latest, sign_position(&second, 5));
+}
+
 /// A consumer takes `internal` for a gateway without positions, and repeats a request that is `overloaded`.
 #[tokio::test]
 async fn locked_database_hides_no_position() {
