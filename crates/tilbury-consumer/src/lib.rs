@@ -42,9 +42,9 @@ pub use migrations::{
 };
 pub use payment::{Completeness, Demand, LaneId, Outcome, Payment, PaymentHandler, PaymentRecord, Refund};
 pub use rusqlite;
-#[cfg(feature = "postgres")]
-pub use sink::PostgresLedger;
 pub use sink::{PaymentSink, SinkConsumer, SinkCursor, SinkError, SinkSetup};
+#[cfg(feature = "postgres")]
+pub use sink::{PostgresConnector, PostgresLedger};
 pub use sqlite::is_database;
 pub use store_id::is_valid_store_id;
 pub use tables::checksum::add_to_checksum;
@@ -52,4 +52,4 @@ pub use tables::invoices::{Invoice, Settlement};
 pub use terminal::{Checkout, InvoiceState, InvoiceStatus, RefundedPayment, Terminal, generate_reference};
 pub use tilbury_terminal::ownership::{Backlog, LaneStatus, Ownership};
 pub use tilbury_terminal::sale::split_reference;
-pub use webhook::{HoldWebhook, NoticeRecord, Webhook, WebhookError};
+pub use webhook::{HoldWebhook, NoticeRecord, Webhook, WebhookEndpoint, WebhookError};

@@ -10,11 +10,12 @@ use tilbury_client::ClientError;
 use tilbury_payer::PayError;
 use utoipa::ToSchema;
 
-pub(crate) type Result<T> = std::result::Result<T, ServiceError>;
+/// The result of a handler.
+pub type Result<T> = std::result::Result<T, ServiceError>;
 
 /// A request has no result. That never proves that an order is unpaid.
 #[derive(Debug, Serialize, ToSchema)]
-pub(crate) struct ServiceError {
+pub struct ServiceError {
     #[serde(skip)]
     status: StatusCode,
     /// The stable name of the cause.
@@ -24,12 +25,24 @@ pub(crate) struct ServiceError {
 }
 
 impl ServiceError {
-    pub(crate) fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
+    /// Returns the error that is answered with `status`, the stable `code` and `message`.
+    pub fn new(status: StatusCode, code: &'static str, message: impl Display) -> Self {
         Self { status, code, error: message.to_string() }
     }
 
-    pub(crate) fn from_invalid_input(message: impl Display) -> Self {
+    /// Returns the error `invalid_request`.
+    pub fn from_invalid_input(message: impl Display) -> Self {
         Self::new(StatusCode::BAD_REQUEST, "invalid_request", message)
+    }
+
+    /// Returns the stable name of the cause.
+    pub fn get_code(&self) -> &'static str {
+        self.code
+    }
+
+    /// Returns the HTTP status.
+    pub fn get_status(&self) -> StatusCode {
+        self.status
     }
 
     pub(crate) fn from_absent_receipt() -> Self {
@@ -40,6 +53,14 @@ impl ServiceError {
         )
     }
 }
+
+impl Display for ServiceError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.error)
+    }
+}
+
+impl std::error::Error for ServiceError {}
 
 impl From<PayError> for ServiceError {
     fn from(error: PayError) -> Self {

@@ -19,6 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use utoipa::ToSchema;
 
 use crate::error::{Result, ServiceError};
+use crate::extension::ReceiptAnnotator;
 use crate::input::Body;
 use crate::positions::{Position, check_positions, fetch_present_time_ms};
 use crate::views::Outcome;
@@ -55,6 +56,10 @@ enum FeedEvent {
         position: Position,
         #[serde(flatten)]
         outcome: Box<Outcome>,
+        /// At a bank's service, the `Entry` of each payment that its account has received.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<Object>)]
+        entry: Option<serde_json::Value>,
     },
     /// No gateway retains the receipts from `first_sequence` up to `position`. The stream continues after them.
     Gap { first_sequence: u64, position: Position },
@@ -68,6 +73,7 @@ enum FeedEvent {
 
 struct Feed {
     client: Payer,
+    annotator: Option<Arc<dyn ReceiptAnnotator>>,
     subscription: MultiplexedSubscription,
     /// The feed ends when it is complete up to this Unix time.
     end_time_ms: u64,
@@ -77,25 +83,46 @@ struct Feed {
     _permit: OwnedSemaphorePermit,
 }
 
+/// Returns the event of each of `receipts`, which are given with their stream and their sequence number in it.
+async fn describe_receipts(
+    client: &Payer,
+    annotator: Option<&dyn ReceiptAnnotator>,
+    receipts: Vec<(ReceiptStream, u64, FinalReceipt)>,
+) -> Result<Vec<FeedEvent>> {
+    let is_own_lane =
+        |stream: &ReceiptStream| stream.get_address() == client.get_account() && stream.get_lane().is_some();
+    let mut entries = Vec::new().into_iter();
+    if let Some(annotator) = annotator {
+        let own_receipts = receipts.iter().filter(|(stream, ..)| is_own_lane(stream));
+        let own_receipts = Vec::from_iter(own_receipts.map(|(.., receipt)| receipt.clone()));
+        entries = annotator.annotate_receipts(&own_receipts).await?.into_iter();
+    }
+    let mut events = Vec::new();
+    for (stream, sequence, receipt) in receipts {
+        let outcome = Outcome::describe_receipt(client, &receipt).await?.0.into();
+        let entry = if is_own_lane(&stream) { entries.next().flatten() } else { None };
+        events.push(FeedEvent::Receipt { position: Position::new(stream, sequence), outcome, entry });
+    }
+    Ok(events)
+}
+
 impl Feed {
     async fn receive_events(&mut self) -> Result<Vec<FeedEvent>> {
         let event = tokio::select! {
-                    result = &mut self.position_check => {
-        self.end_time_ms = result?;
-        return Ok(Vec::new());
-        }
-                    event = self.subscription.receive_event() => event,
-                };
+            result = &mut self.position_check => {
+                self.end_time_ms = result?;
+                return Ok(Vec::new());
+            }
+            event = self.subscription.receive_event() => event,
+        };
         self.client.merge_light_client(self.subscription.get_light_client())?;
         Ok(vec![match event? {
             MultiplexedEvent::Receipts(receipts) => {
-                let (block, mut events) = (receipts.get_block(), Vec::new());
-                for (stream, sequence, receipt) in receipts.iterate_receipts() {
-                    let receipt = FinalReceipt::new(receipt.clone(), block);
-                    let outcome = Outcome::describe_receipt(&self.client, &receipt).await?.0.into();
-                    events.push(FeedEvent::Receipt { position: Position::new(stream, sequence), outcome });
-                }
-                return Ok(events);
+                let block = receipts.get_block();
+                let receipts = receipts
+                    .iterate_receipts()
+                    .map(|(stream, sequence, receipt)| (stream, sequence, FinalReceipt::new(receipt.clone(), block)));
+                return describe_receipts(&self.client, self.annotator.as_deref(), receipts.collect()).await;
             }
             MultiplexedEvent::Audited(_) if !self.position_check.is_terminated() => return Ok(Vec::new()),
             MultiplexedEvent::Audited(block) => {
@@ -154,6 +181,7 @@ fn list_starts(FeedRequest { mut accounts, mut positions, .. }: FeedRequest) -> 
 pub(crate) async fn open_feed(
     State(client): State<Payer>,
     Extension(permits): Extension<Arc<Semaphore>>,
+    Extension(annotator): Extension<Option<Arc<dyn ReceiptAnnotator>>>,
     Body(request): Body<FeedRequest>,
 ) -> Result<impl IntoResponse> {
     let _permit = permits.try_acquire_owned().map_err(|_| {
@@ -173,7 +201,7 @@ pub(crate) async fn open_feed(
     let config = MultiplexedConfig { audit_interval, ..MultiplexedConfig::default() };
     let mut subscription = MultiplexedSubscription::new(client.get_pool().clone(), client.get_light_client(), config);
     subscription.add_streams(list_starts(request)?);
-    let feed = Some(Box::new(Feed { client, subscription, end_time_ms, position_check, _permit }));
+    let feed = Some(Box::new(Feed { client, annotator, subscription, end_time_ms, position_check, _permit }));
     let lines = futures_util::stream::unfold(feed, |feed| async move {
         let (lines, feed) = feed?.read_lines().await;
         Some((Ok::<_, Infallible>(lines), feed))

@@ -16,7 +16,7 @@ const MAX_KEY_SIZE: usize = 255;
 const RESERVED_KEY_PREFIX: &str = "tilbury:";
 
 /// A JSON body, whatever its `Content-Type`.
-pub(crate) struct Body<T>(pub(crate) T);
+pub struct Body<T>(pub T);
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     type Rejection = ServiceError;
@@ -33,7 +33,7 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
 }
 
 /// The parameters of a path.
-pub(crate) struct Path<T>(pub(crate) T);
+pub struct Path<T>(pub T);
 
 impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
     type Rejection = ServiceError;
@@ -74,7 +74,7 @@ pub(crate) fn parse_text(field: &str, text: &str) -> Result<ShortBytes> {
 }
 
 /// Returns the asset with `code`, which can have been created since the assets were last proven.
-pub(crate) async fn resolve_asset(client: &Payer, code: &str) -> Result<AssetId> {
+pub async fn resolve_asset(client: &Payer, code: &str) -> Result<AssetId> {
     if let Some(asset) = find_asset(&client.get_governance().assets, code) {
         return Ok(asset);
     }
@@ -84,14 +84,15 @@ pub(crate) async fn resolve_asset(client: &Payer, code: &str) -> Result<AssetId>
 }
 
 /// Makes sure that `client` knows `asset`, which a proof has named.
-pub(crate) async fn load_asset(client: &Payer, asset: AssetId) -> Result<()> {
+pub async fn load_asset(client: &Payer, asset: AssetId) -> Result<()> {
     if usize::from(asset.0) >= client.get_governance().assets.len() {
         client.refresh_governance(true).await?;
     }
     Ok(())
 }
 
-pub(crate) fn parse_amount(client: &Payer, asset: AssetId, text: &str) -> Result<Amount> {
+/// Returns the base units of `asset` that the decimal `text` denotes.
+pub fn parse_amount(client: &Payer, asset: AssetId, text: &str) -> Result<Amount> {
     let decimals = client.get_governance().assets.get(usize::from(asset.0)).map(|record| record.decimals);
     let decimals =
         decimals.ok_or_else(|| ServiceError::from_invalid_input(format_args!("the chain has no asset {asset}")))?;

@@ -8,6 +8,7 @@
 mod admission;
 mod error;
 mod exchanges;
+mod extension;
 mod feed;
 mod holds;
 mod input;
@@ -16,6 +17,8 @@ mod orders;
 mod payouts;
 mod positions;
 mod queries;
+mod reason;
+mod returns;
 mod transfers;
 mod views;
 
@@ -38,7 +41,12 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use crate::admission::Admission;
-use crate::error::ServiceError;
+pub use crate::error::{Result, ServiceError};
+pub use crate::extension::{ReceiptAnnotator, ServiceExtension};
+pub use crate::input::{Body, Path, load_asset, parse_amount, resolve_asset};
+pub use crate::queries::require_receipt;
+pub use crate::reason::ReasonCode;
+pub use crate::returns::{ReturnOutcome, ReturnRequest, return_receipt, send_return};
 
 /// Maximum size of a request's body.
 const MAX_BODY_SIZE: usize = 64 * 1024;
@@ -59,11 +67,20 @@ pub struct ServiceConfig {
 ///
 /// # Errors
 /// Returns the error of `listener`.
-pub async fn serve_requests(listener: TcpListener, client: Payer, config: ServiceConfig) -> io::Result<()> {
+pub async fn serve_requests(
+    listener: TcpListener,
+    client: Payer,
+    config: ServiceConfig,
+    extension: ServiceExtension,
+) -> io::Result<()> {
+    let document = axum::Json(openapi::build_document(extension.document));
     let admission = Arc::new(Admission::new(&config));
     let metrics = admission.clone();
-    let feed_limits =
-        (DefaultBodyLimit::max(feed::MAX_REQUEST_SIZE), Extension(Arc::new(Semaphore::new(feed::MAX_FEED_COUNT))));
+    let feed_layers = (
+        DefaultBodyLimit::max(feed::MAX_REQUEST_SIZE),
+        Extension(Arc::new(Semaphore::new(feed::MAX_FEED_COUNT))),
+        Extension(extension.annotator),
+    );
     let router = Router::new()
         .route("/v1/payouts/{key}", put(payouts::put_payout).get(orders::get_order))
         .route("/v1/payouts/{key}/cancellation", put(orders::put_cancellation))
@@ -79,19 +96,21 @@ pub async fn serve_requests(listener: TcpListener, client: Payer, config: Servic
         .route("/v1/receipts/{id}", get(queries::get_receipt))
         .route("/v1/receipts/{id}/proof", get(queries::get_receipt_proof))
         .route("/v1/receipts/{id}/refunds/{number}", put(payouts::put_refund))
+        .route("/v1/receipts/{id}/return", put(returns::put_return))
         .route("/v1/accounts/{address}", get(queries::get_account))
         .route("/v1/accounts/{address}/proof", get(queries::get_account_proof))
-        .route("/v1/feed", post(feed::open_feed).layer(feed_limits))
+        .route("/v1/feed", post(feed::open_feed).layer(feed_layers))
         .route("/v1/status", get(queries::get_status))
-        .route("/v1/openapi.json", get(openapi::get_document))
+        .route("/v1/openapi.json", get(async move || document))
         .route("/metrics", get(async move || metrics.render_metrics()))
+        .with_state(client)
+        .merge(extension.router)
         .fallback(async || ServiceError::new(StatusCode::NOT_FOUND, "no_such_path", "see /v1/openapi.json"))
         .method_not_allowed_fallback(async || {
             ServiceError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", "see /v1/openapi.json")
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
-        .layer(middleware::from_fn_with_state(admission.clone(), admission::admit_request))
-        .with_state(client);
+        .layer(middleware::from_fn_with_state(admission.clone(), admission::admit_request));
     tokio::select! {
         never = serve_connections(listener, router, config.max_pending_count) => match never {},
         never = admission.maintain_metrics() => match never {},

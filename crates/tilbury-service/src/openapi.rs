@@ -1,11 +1,10 @@
 //! The OpenAPI document, generated from the handlers and their types.
 
-use axum::Json;
 use utoipa::OpenApi;
 use utoipa::openapi::{Content, HttpMethod, Paths, Ref, ResponseBuilder};
 
 use crate::error::ServiceError;
-use crate::{exchanges, feed, holds, orders, payouts, queries};
+use crate::{exchanges, feed, holds, orders, payouts, queries, returns};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -15,6 +14,7 @@ use crate::{exchanges, feed, holds, orders, payouts, queries};
         orders::get_order,
         orders::put_cancellation,
         payouts::put_refund,
+        returns::put_return,
         exchanges::create_quote,
         exchanges::review_quote,
         exchanges::put_exchange,
@@ -45,9 +45,10 @@ fn copy_order_requests(paths: &mut Paths, collection: &str) {
     }
 }
 
-pub(crate) async fn get_document() -> Json<utoipa::openapi::OpenApi> {
+/// Returns the document of the service, with the requests of `extension`.
+pub(crate) fn build_document(extension: utoipa::openapi::OpenApi) -> utoipa::openapi::OpenApi {
     use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-    let mut document = Document::openapi();
+    let mut document = Document::openapi().merge_from(extension);
     document.info.license = None;
     orders::OTHER_COLLECTIONS.into_iter().for_each(|collection| copy_order_requests(&mut document.paths, collection));
     let components = document.components.get_or_insert_default();
@@ -59,5 +60,5 @@ pub(crate) async fn get_document() -> Json<utoipa::openapi::OpenApi> {
     for operation in items.flat_map(|item| [&mut item.get, &mut item.put, &mut item.post]).flatten() {
         operation.responses.responses.insert("default".into(), error.clone().into());
     }
-    Json(document)
+    document
 }

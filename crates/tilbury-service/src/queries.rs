@@ -37,7 +37,8 @@ pub(crate) async fn get_status(State(client): State<Payer>) -> Json<ServiceStatu
     })
 }
 
-pub(crate) async fn require_receipt(client: &Payer, id: &TransactionId) -> Result<FinalReceipt> {
+/// Returns the receipt `id` of any sender, or the error `not_found`.
+pub async fn require_receipt(client: &Payer, id: &TransactionId) -> Result<FinalReceipt> {
     client.find_any_receipt(id).await?.ok_or_else(ServiceError::from_absent_receipt)
 }
 

@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 
 use crate::error::Result;
 use crate::input::load_asset;
+use crate::returns::ReturnReference;
 
 /// What a final receipt proves.
 #[derive(Serialize, ToSchema)]
@@ -74,6 +75,9 @@ pub(crate) struct Outcome {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     hold_id: Option<HoldId>,
+    /// The payment that this one returns, according to its sender.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    returns: Option<ReturnReference>,
     #[serde(flatten)]
     receipt: Option<ReceiptView>,
 }
@@ -106,6 +110,7 @@ impl Outcome {
                 height: height.0,
                 timestamp_ms: None,
                 hold_id: None,
+                returns: None,
                 receipt: None,
             })),
             PayError::Order(OrderError::Cancelled(id)) => {
@@ -120,12 +125,14 @@ impl Outcome {
         load_asset(client, receipt.get_fee_asset()).await?;
         let is_other_action = receipt.code == ResultCode::SUCCESS && receipt.get_payment().is_none();
         let status = if is_other_action { Status::Recorded } else { receipt.code.into() };
+        let returns = receipt.get_payment().and_then(|(transfer, _)| ReturnReference::parse(&transfer.reference));
         let receipt = ReceiptView::new(&client.get_governance().assets, receipt);
         Ok(Json(Self {
             status,
             height: height.0,
             timestamp_ms: Some(timestamp_ms),
             hold_id: None,
+            returns,
             receipt: Some(receipt),
         }))
     }

@@ -12,5 +12,5 @@ mod setup;
 pub use consumer::SinkConsumer;
 pub use interface::{PaymentSink, SinkCursor, SinkError};
 #[cfg(feature = "postgres")]
-pub use postgres::PostgresLedger;
+pub use postgres::{PostgresConnector, PostgresLedger};
 pub use setup::SinkSetup;

@@ -40,8 +40,9 @@ pub enum WebhookError {
     Storage(#[from] StorageError),
 }
 
+/// A URL whose requests are signed as Standard Webhooks specifies.
 #[derive(Clone)]
-pub(super) struct Endpoint {
+pub struct WebhookEndpoint {
     client: Client,
     url: Url,
     signer: Hmac<Sha256>,
@@ -49,8 +50,12 @@ pub(super) struct Endpoint {
     pub(super) exported_chain_id: Option<ChainId>,
 }
 
-impl Endpoint {
-    pub(super) fn new(url: &str, secret: &str) -> Result<Self, WebhookError> {
+impl WebhookEndpoint {
+    /// Creates the endpoint at `url`, which shares the Base64 `secret`.
+    ///
+    /// # Errors
+    /// Returns [`WebhookError`] if either is invalid.
+    pub fn new(url: &str, secret: &str) -> Result<Self, WebhookError> {
         let url =
             Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or(WebhookError::Url)?;
         // `openssl rand -base64` wraps its lines.
@@ -76,7 +81,11 @@ impl Endpoint {
         }
     }
 
-    async fn send_body(&self, id: &str, body: &str) -> Result<(), String> {
+    /// Posts the JSON `body` with the `webhook-id` `id` once, and returns the response if it has a 2xx status.
+    ///
+    /// # Errors
+    /// Returns the cause, which repeats neither the URL nor a body.
+    pub async fn send_body(&self, id: &str, body: &str) -> Result<reqwest::Response, String> {
         let timestamp_s = get_unix_time_ms() / 1000;
         let tag = self.signer.clone().chain_update(format!("{id}.{timestamp_s}.{body}")).finalize().into_bytes();
         let request = (self.client.post(self.url.clone()).header(header::CONTENT_TYPE, "application/json"))
@@ -86,7 +95,7 @@ impl Endpoint {
         // The URL can contain a credential.
         let response =
             request.body(body.to_owned()).send().await.map_err(|error| describe_error(&error.without_url()))?;
-        if response.status().is_success() { Ok(()) } else { Err(format!("status {}", response.status())) }
+        if response.status().is_success() { Ok(response) } else { Err(format!("status {}", response.status())) }
     }
 
     /// Sends `body` until the endpoint answers with a 2xx status, and passes the cause of each failure to `handle_failure`.

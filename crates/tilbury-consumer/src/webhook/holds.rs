@@ -7,7 +7,7 @@ use std::path::Path;
 use rusqlite::OptionalExtension;
 use tilbury_types::{Height, HoldNotice, decode};
 
-use super::endpoint::Endpoint;
+use super::endpoint::WebhookEndpoint;
 use super::payments::Webhook;
 use crate::database::access::open_any_database;
 use crate::error::StorageError;
@@ -26,7 +26,7 @@ pub struct NoticeRecord {
 
 /// The webhook of the holds of one lane.
 pub struct HoldWebhook {
-    endpoint: Endpoint,
+    endpoint: WebhookEndpoint,
     database: Database,
 }
 

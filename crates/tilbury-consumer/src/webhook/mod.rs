@@ -4,6 +4,6 @@ mod endpoint;
 mod holds;
 mod payments;
 
-pub use endpoint::WebhookError;
+pub use endpoint::{WebhookEndpoint, WebhookError};
 pub use holds::{HoldWebhook, NoticeRecord};
 pub use payments::Webhook;

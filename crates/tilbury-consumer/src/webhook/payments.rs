@@ -13,7 +13,7 @@ use std::path::Path;
 use sha2::{Digest, Sha256};
 use tilbury_types::{ChainId, HoldId};
 
-use super::endpoint::{Endpoint, WebhookError};
+use super::endpoint::{WebhookEndpoint, WebhookError};
 use crate::database::access::open_any_database;
 use crate::error::StorageError;
 use crate::payment::{Payment, PaymentHandler, PaymentRecord};
@@ -44,7 +44,7 @@ fn combine_messages(messages: &[Message]) -> Message {
 
 /// The endpoint of one consumer.
 pub struct Webhook {
-    pub(super) endpoint: Endpoint,
+    pub(super) endpoint: WebhookEndpoint,
     database: Database,
     next_sequence: u64,
     /// The value of `next_sequence` in `database`.
@@ -71,7 +71,7 @@ impl Webhook {
     /// # Errors
     /// Returns [`WebhookError`] if `url` or `secret` is invalid, or the database is not writable.
     pub fn open(database_path: &Path, url: &str, secret: &str) -> Result<Self, WebhookError> {
-        let endpoint = Endpoint::new(url, secret)?;
+        let endpoint = WebhookEndpoint::new(url, secret)?;
         let database = open_any_database(database_path)?;
         check_current_format(&database)?;
         let query = "SELECT next_sequence, numeric_id_end_sequence, numeric_id_offset, unknown_id_end_ms FROM webhook";

@@ -3,6 +3,7 @@
 //! One subscription follows the account's receipts for all orders, and those that arrive together share their look-up and
 //! their transaction. Everything here that remembers a key merely saves a fee or a request.
 
+mod customer;
 mod follower;
 mod foreign_account;
 mod lookup;

@@ -123,7 +123,7 @@ impl<'a> Batch<'a> {
                 orders[0].row_indices.push(index);
                 continue;
             };
-            let refund = Refund { original_id, part_index: 0, line_number };
+            let refund = Refund { original_id, part_index: 0, line_number, is_return: false };
             if let Some(earlier_line) = refund_lines.insert(original_id, line_number) {
                 return Err(refund.describe_problem(RefundProblem::RepeatedInInput(earlier_line)));
             }
@@ -132,7 +132,7 @@ impl<'a> Batch<'a> {
         }
         if let BatchName::Refund { original_id, .. } | BatchName::RemainingRefund { original_id, .. } = *name {
             let [row] = rows else { return Err(PayError::Refused("a refund has one row".into())) };
-            let mut refund = Refund { original_id, part_index: 0, line_number: row.line_number };
+            let mut refund = Refund { original_id, part_index: 0, line_number: row.line_number, is_return: false };
             match *name {
                 BatchName::RemainingRefund { success_count, .. } => {
                     refund.skip_earlier_refunds(payer, success_count).await?

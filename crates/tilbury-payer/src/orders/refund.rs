@@ -3,12 +3,15 @@
 
 use std::num::NonZeroU32;
 
+use futures_util::FutureExt;
 use tilbury_api::describe_amount;
 use tilbury_client::ClientError;
 use tilbury_orders::{
     Chain, Conflict, FinalReceipt, IdError, Order, OrderError, OrderId, PartBuilder, PartPlan, Run, Submission,
 };
-use tilbury_types::{Amount, Lane, Leg, Receipt, ReceiptDetail, Reference, ResultCode, TransactionId, Transfer};
+use tilbury_types::{
+    Address, Amount, Lane, Leg, Receipt, ReceiptDetail, Reference, ResultCode, ShortBytes, TransactionId, Transfer,
+};
 
 use super::OrderOptions;
 use super::builder::RowBuilder;
@@ -23,6 +26,8 @@ pub(super) struct Refund {
     pub(super) part_index: u32,
     /// The row that errors name.
     pub(super) line_number: u64,
+    /// Whether it can have another recipient than the payment's sender, such as the customer of an exchange.
+    pub(super) is_return: bool,
 }
 
 /// Returns the amount that `receipt` has refunded or redeemed.
@@ -87,7 +92,7 @@ impl Refund {
         let &Transfer { asset, amount, .. } =
             payment.ok_or_else(|| self.describe_problem(RefundProblem::NotReceived))?.0;
         let describe_units = |units| describe_amount(payer.get_fees().get_assets(), asset, Amount(units));
-        if leg.get_transfer().is_some_and(|refund| refund.recipient != original.sender) {
+        if !self.is_return && leg.get_transfer().is_some_and(|refund| refund.recipient != original.sender) {
             return Err(self.describe_problem(RefundProblem::WrongRecipient(original.sender)));
         }
         if leg.get_fee_asset() != asset || get_debit(leg) > amount {
@@ -152,7 +157,8 @@ impl Payer {
         amount: Amount,
         deadline_s: Option<u32>,
     ) -> Result<FinalReceipt, PayError> {
-        let refund = Refund { original_id: original.id, part_index: number.get() - 1, line_number: 1 };
+        let refund =
+            Refund { original_id: original.id, part_index: number.get() - 1, line_number: 1, is_return: false };
         let legs = [Leg::Transfer(Transfer {
             recipient: original.sender,
             lane: Lane(0),
@@ -160,10 +166,42 @@ impl Payer {
             amount,
             reference: Reference::Refund(original.id),
         })];
+        self.execute_refund(refund, &legs, OrderOptions { deadline_s, ..OrderOptions::default() }).await
+    }
+
+    /// Sends the whole amount of the payment `original` to `recipient`, with `reference`. A return is a refund, so the ledger
+    /// executes it at most once, and never beside another one. A failure is not final: the next call tries again.
+    ///
+    /// # Errors
+    /// As [`Self::refund_payment`], and [`PayError::Failed`].
+    pub async fn return_payment(
+        &self,
+        original: &Receipt,
+        recipient: Address,
+        reference: ShortBytes,
+    ) -> Result<FinalReceipt, PayError> {
+        let mut refund = Refund { original_id: original.id, part_index: 0, line_number: 1, is_return: true };
+        let (transfer, _) =
+            original.get_payment().ok_or_else(|| refund.describe_problem(RefundProblem::NotReceived))?;
+        let reference = Reference::Invoice(reference);
+        let legs = [Leg::Transfer(Transfer { recipient, lane: Lane(0), reference, ..transfer.clone() })];
+        refund.skip_earlier_refunds(self, 0).await?;
+        let result = self.execute_refund(refund, &legs, OrderOptions::default()).await?;
+        match result.receipt.code {
+            ResultCode::SUCCESS => Ok(result),
+            code => Err(PayError::Failed(result.receipt.id, code)),
+        }
+    }
+
+    async fn execute_refund(
+        &self,
+        refund: Refund,
+        legs: &[Leg],
+        options: OrderOptions,
+    ) -> Result<FinalReceipt, PayError> {
         let id = refund.derive_id();
-        let options = OrderOptions { deadline_s, ..OrderOptions::default() };
-        let mut run = Run::new(self, Order { first_part_index: refund.part_index, ..options.build_order(&id, &legs) });
-        run.execute_rows(&mut RefundBuilder { payer: self, refund }).await?;
+        let mut run = Run::new(self, Order { first_part_index: refund.part_index, ..options.build_order(&id, legs) });
+        run.execute_rows(&mut RefundBuilder { payer: self, refund }).boxed().await?;
         refund.check_numbering(self, &run).await?;
         Ok(run.get_executed_part()?.0[0].clone())
     }

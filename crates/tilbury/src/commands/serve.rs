@@ -108,8 +108,10 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         let url = format!("http://{}", listener.local_addr()?);
         let report = json!({ "event": "listening", "url": url, "account": account });
         output.print_result(&report, format_args!("paying from {account}, and listening on {url}"))?;
-        let (mut driver, mut server) =
-            (tokio::spawn(driver), tokio::spawn(serve_requests(listener, client.clone(), service_config)));
+        let (mut driver, mut server) = (
+            tokio::spawn(driver),
+            tokio::spawn(serve_requests(listener, client.clone(), service_config, Default::default())),
+        );
         loop {
             let result = tokio::select! {
                 _ = &mut signal => Some(Ok(())),

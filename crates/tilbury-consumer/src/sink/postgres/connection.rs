@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tilbury_client::internal::build_system_config;
 use tokio_postgres::config::{Host, LoadBalanceHosts, SslMode, TargetSessionAttrs};
-use tokio_postgres::{Client, Config, Error, SimpleQueryMessage, SimpleQueryRow};
+use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Client, Config, Error, Row, SimpleQueryMessage, SimpleQueryRow};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -22,7 +23,7 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(35);
 type Session = (Client, AbortOnDropHandle<Result<(), Error>>);
 
 /// Runs statements, on a new connection after each one that failed or was cancelled.
-pub(super) struct Connector {
+pub struct PostgresConnector {
     /// The settings of each host. The one that accepted the latest login is first.
     host_configs: Vec<Config>,
     idle_session: Option<Session>,
@@ -30,14 +31,21 @@ pub(super) struct Connector {
     pub(super) has_succeeded: bool,
 }
 
-impl Connector {
-    pub(super) fn new(url: &str) -> Result<Self, SinkError> {
+impl PostgresConnector {
+    /// Creates a connector for the `postgres://` URL `url`. It connects when it is first used.
+    ///
+    /// # Errors
+    /// Returns [`SinkError::Unusable`] if `url` is invalid. The error does not repeat it.
+    pub fn new(url: &str) -> Result<Self, SinkError> {
         Ok(Self { host_configs: split_config(&parse_config(url)?)?, idle_session: None, has_succeeded: false })
     }
 
     /// Runs the statements of `script` in one transaction, and returns the first row of the last. They are one message of the
     /// simple query protocol. In the extended one, the server would keep its locks until a further message arrives.
-    pub(super) async fn run_script(&mut self, script: &str) -> Result<Option<SimpleQueryRow>, SinkError> {
+    ///
+    /// # Errors
+    /// As [`Self::run_statement`].
+    pub async fn run_script(&mut self, script: &str) -> Result<Option<SimpleQueryRow>, SinkError> {
         let (session, script) = (self.take_session().await?, [include_str!("settings.sql"), script].concat());
         let messages =
             limit_response_time(RESPONSE_TIMEOUT, self.has_succeeded, session.0.simple_query(&script)).await?;
@@ -45,6 +53,34 @@ impl Connector {
         // The last message completes the last statement.
         let get_row = |message| if let SimpleQueryMessage::Row(row) = message { Some(row) } else { None };
         Ok(messages.into_iter().rev().skip(1).map_while(get_row).last())
+    }
+
+    /// Returns whether every host is the local one, or requires TLS.
+    pub fn is_confidential(&self) -> bool {
+        self.host_configs.iter().all(|config| config.get_ssl_mode() == SslMode::Require || is_local(config))
+    }
+
+    /// Runs `statement` as a transaction of its own, in one round trip. The server's log of a failed statement omits
+    /// `parameters`.
+    ///
+    /// # Errors
+    /// Returns [`SinkError`]. The statement can still have been committed.
+    pub async fn run_statement(
+        &mut self,
+        statement: &str,
+        parameters: &[(&(dyn ToSql + Sync), Type)],
+    ) -> Result<Vec<Row>, SinkError> {
+        let is_new = self.idle_session.as_ref().is_none_or(|(client, _)| client.is_closed());
+        let session = self.take_session().await?;
+        if is_new {
+            // The settings last for the session here, which saves a round trip per statement.
+            let settings = include_str!("settings.sql").replace(", true)", ", false)");
+            limit_response_time(RESPONSE_TIMEOUT, self.has_succeeded, session.0.batch_execute(&settings)).await?;
+        }
+        let request = session.0.query_typed(statement, parameters);
+        let rows = limit_response_time(RESPONSE_TIMEOUT, self.has_succeeded, request).await?;
+        self.idle_session = Some(session);
+        Ok(rows)
     }
 
     async fn take_session(&mut self) -> Result<Session, SinkError> {
@@ -119,6 +155,14 @@ async fn limit_response_time<T>(
     result.map_err(|error| convert_error(&error, has_succeeded))
 }
 
+fn is_local(config: &Config) -> bool {
+    let is_local_host = |host: &Host| match host {
+        Host::Tcp(name) => name == "localhost" || name.parse().is_ok_and(|address: IpAddr| address.is_loopback()),
+        Host::Unix(_) => true,
+    };
+    config.get_hosts().iter().all(is_local_host) && config.get_hostaddrs().iter().all(IpAddr::is_loopback)
+}
+
 fn parse_config(url: &str) -> Result<Config, SinkError> {
     // The library has one name for every mode that requires TLS, and leaves the verification to rustls.
     let url = url.replace("sslmode=verify-full", "sslmode=require").replace("sslmode=verify-ca", "sslmode=require");
@@ -135,15 +179,9 @@ fn parse_config(url: &str) -> Result<Config, SinkError> {
     if config.get_hosts().is_empty() {
         return Err(format_error("the URL has no host".into()));
     }
-    let is_local = |host: &Host| match host {
-        Host::Tcp(name) => name == "localhost" || name.parse().is_ok_and(|address: IpAddr| address.is_loopback()),
-        Host::Unix(_) => true,
-    };
     // In the library's default mode, anyone on the path can turn TLS off.
     if config.get_ssl_mode() == SslMode::Prefer {
-        let is_local =
-            config.get_hosts().iter().all(is_local) && config.get_hostaddrs().iter().all(IpAddr::is_loopback);
-        config.ssl_mode(if is_local { SslMode::Disable } else { SslMode::Require });
+        config.ssl_mode(if is_local(&config) { SslMode::Disable } else { SslMode::Require });
     }
     config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT));
     config.target_session_attrs(TargetSessionAttrs::ReadWrite);

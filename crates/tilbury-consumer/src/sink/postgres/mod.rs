@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::num::NonZeroU64;
 use std::str::FromStr;
 
-use connection::Connector;
+pub use connection::PostgresConnector;
 use postgres_protocol::escape::escape_literal;
 use serde_json::{Value, json};
 use tilbury_types::{BlockId, Height};
@@ -26,7 +26,7 @@ const HAS_FOREIGN_KEY: &str = "EXISTS (SELECT FROM pg_constraint \
 /// The [`PaymentSink`] of the bridge. It records each payment in the table `tilbury_payments`, and credits it in
 /// `tilbury_partner_balances`, by the rules of [`crate::Bridge`]. It creates its tables with the first cursor.
 pub struct PostgresLedger {
-    connector: Connector,
+    connector: PostgresConnector,
     expects_tables: bool,
 }
 
@@ -39,7 +39,7 @@ impl PostgresLedger {
     /// # Errors
     /// Returns [`SinkError::Unusable`] if `url` is invalid. The error does not repeat it.
     pub fn new(url: &str) -> Result<Self, SinkError> {
-        Ok(Self { connector: Connector::new(url)?, expects_tables: false })
+        Ok(Self { connector: PostgresConnector::new(url)?, expects_tables: false })
     }
 
     /// Makes the ledger wait for missing tables instead of creating them. Use it for a sink that has had them: tables that precede
