@@ -178,11 +178,19 @@ tests:
     input_series:
       - { series: 'tilbury_clock_offset_seconds{instance="faulty"}', values: -0.101x30 }
       - { series: 'tilbury_clock_offset_seconds{instance="healthy"}', values: 0.1x30 }
+      - { series: 'tilbury_clock_offset_seconds{instance="faulty-and-distant"}', values: 0.3x30 }
+      - { series: 'tilbury_seat_round_trip_seconds{instance="faulty-and-distant",seat="0"}', values: 0.2x30 }
+      # This node's outgoing packets are 1.2 s late.
+      - { series: 'tilbury_clock_offset_seconds{instance="healthy-with-late-uplink"}', values: -0.6x30 }
+      - { series: 'tilbury_seat_round_trip_seconds{instance="healthy-with-late-uplink",seat="0"}', values: 1.2x30 }
     alert_rule_test:
       - eval_time: 15m
         alertname: TilburyClockOffset
         exp_alerts:
           - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The clock differs from the proposers' by more than 100 ms.
+          - exp_labels: { instance: faulty-and-distant, severity: warning }
             exp_annotations:
               summary: The clock differs from the proposers' by more than 100 ms.
   - interval: 1m
@@ -351,6 +359,9 @@ tests:
       - { series: 'tilbury_seat_round_trip_seconds{instance="b",owner="til1sick"}', values: 0.5x30 }
       - { series: 'tilbury_seat_round_trip_seconds{instance="a",owner="til1well"}', values: 0.4x30 }
       - { series: 'tilbury_seat_round_trip_seconds{instance="b",owner="til1well"}', values: 0.2x30 }
+      # Only a node with a slow link of its own sees this seat.
+      - { series: 'tilbury_seat_round_trip_seconds{instance="c",owner="til1far"}', values: 1.2x30 }
+      - { series: 'tilbury_seat_round_trip_seconds{instance="c",owner="til1well"}', values: 1.2x30 }
     alert_rule_test:
       - eval_time: 15m
         alertname: TilburySeatSlowLink
@@ -409,3 +420,17 @@ tests:
           - exp_labels: { asset: USD, kind: permanent, severity: warning }
             exp_annotations:
               summary: 'USD uses over 80% of its limit for permanent keys. See "Full key quota" in the runbook.'
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_seat_round_trip_seconds{instance="faulty",seat="0"}', values: 1.2x30 }
+      - { series: 'tilbury_seat_round_trip_seconds{instance="faulty",seat="1"}', values: 0.4x30 }
+      - { series: 'tilbury_seat_round_trip_seconds{instance="healthy",seat="0"}', values: 1.2x30 }
+      - { series: 'tilbury_seat_round_trip_seconds{instance="healthy",seat="1"}', values: 0.3x30 }
+      - { series: 'tilbury_seat_round_trip_seconds{instance="healthy-with-one-peer",seat="0"}', values: 1.2x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyNodeSlowLink
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: 'This node''s round trip to every seat is above 350 ms. See "Late gateway" in the runbook.'

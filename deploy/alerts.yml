@@ -80,9 +80,20 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: 'The seat of {{ $labels.owner }} needs over 50 ms to write a block. See "Late validator" in the runbook.'
+      # A node that is far from every seat has a slow link itself, and is no witness of theirs.
+      - record: tilbury:slow_link_seconds
+        expr: >-
+          min by (instance) (tilbury_seat_round_trip_seconds) > 0.35
+          and count by (instance) (tilbury_seat_round_trip_seconds) > 1
+      - alert: TilburyNodeSlowLink
+        expr: tilbury:slow_link_seconds
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: This node's round trip to every seat is above 350 ms. See "Late gateway" in the runbook.
       - alert: TilburySeatSlowLink
         expr: >-
-          min by (owner) (min_over_time(tilbury_seat_round_trip_seconds[2m])) > 0.35
+          min by (owner) (min_over_time(tilbury_seat_round_trip_seconds[2m]) unless on (instance) tilbury:slow_link_seconds) > 0.35
           unless histogram_quantile(0.5, sum by (owner, le) (rate(tilbury_seat_delay_seconds_bucket{stage="execution"}[2m]))) > 0.1
         for: 2m
         labels: { severity: warning }
@@ -122,8 +133,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: This node saw a validator sign conflicting statements.
+      # The offset assumes equal delays in both directions, so a link that is slow in one shifts it by up to half the round trip.
       - alert: TilburyClockOffset
-        expr: abs(tilbury_clock_offset_seconds) > 0.1
+        expr: >-
+          abs(tilbury_clock_offset_seconds) > 0.1
+          unless on (instance) abs(tilbury_clock_offset_seconds)
+            <= on (instance) 0.1 + quantile by (instance) (0.75, tilbury_seat_round_trip_seconds) / 2
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -194,3 +209,62 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: New clients will soon be unable to start. See "Publishing checkpoints" in the runbook.
+  # What payers and payees see. docs/monitoring.md describes these metrics.
+  - name: tilbury-clients
+    rules:
+      - alert: TilburyClientDown
+        expr: up{job=~"tilbury-(probe|lanes)"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The probe, terminal, bridge or relayer does not answer. See "Late lane" in the runbook.
+      # The share of a gateway's payments that were not verified within 2 s. Prometheus 3 stores that bound as "2.0".
+      # A probe without funds measures nothing.
+      - record: tilbury:probe_late_ratio
+        expr: >-
+          1 - sum by (instance, gateway) (rate(tilbury_probe_payment_seconds_bucket{le=~"2|2.0"}[1m]))
+            / (sum by (instance, gateway) (rate(tilbury_probe_payment_seconds_count[1m])) > 0)
+          unless on (instance) tilbury_probe_balance <= tilbury_probe_daily_fees / 1440
+      # The probe pays through all gateways at the same moments, so its best gateway shows the state of the chain.
+      - alert: TilburyGatewayLate
+        expr: tilbury:probe_late_ratio > 0.5 and on (instance) min by (instance) (tilbury:probe_late_ratio) <= 0.25
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: 'Most payments through {{ $labels.gateway }} are late or fail, and another gateway is timely. See "Late gateway" in the runbook.'
+      - alert: TilburyChainLate
+        expr: min by (instance) (tilbury:probe_late_ratio) > 0.25
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Over a quarter of the payments through every gateway are late or fail. See "Late chain" in the runbook.
+      # An overloaded gateway can refuse too few payments for TilburyGatewayLate.
+      - record: tilbury:probe_failures
+        expr: sum by (instance, gateway) (increase(tilbury_probe_payments_total{result!="verified"}[10m]))
+      - alert: TilburyGatewayFailsPayments
+        expr: tilbury:probe_failures - on (instance) group_left () min by (instance) (tilbury:probe_failures) > 5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $labels.gateway }} has refused or lost more payments than another gateway. See "Late gateway" in the runbook.'
+      - alert: TilburyProbeBalanceLow
+        expr: tilbury_probe_balance <= 3 * tilbury_probe_daily_fees
+        labels: { severity: warning }
+        annotations:
+          summary: The probe's balance lasts for at most three days. Pay its account, or the payment alerts fall silent.
+      # In a stall of the chain, every lane lags, and TilburyFinalityStalled has the cause.
+      - alert: TilburyLaneLate
+        expr: >-
+          (time() - tilbury_lane_complete_timestamp_seconds{role!="relayer"} > 30
+            or time() - tilbury_lane_complete_timestamp_seconds{role="relayer"} > 300)
+          unless on () min(tilbury_finality_stall_seconds) > 9
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: 'The {{ $labels.role }} cannot show that it has processed the recent payments. See "Late lane" in the runbook.'
+      - alert: TilburyWebhookLate
+        expr: time() - (tilbury_webhook_pending_timestamp_seconds > 0) > 30
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The webhook has not delivered a stored payment. See "Late lane" in the runbook.

@@ -14,7 +14,8 @@ use crate::view::ReplicaSample;
 
 const DURATION_BUCKETS_S: [f64; 10] = [0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0];
 const FINALITY_BUCKETS_S: [f64; 10] = [0.9, 1.0, 1.1, 1.25, 1.5, 2.0, 2.5, 3.0, 5.0, 10.0];
-const STAGE_BUCKETS_S: [f64; 14] = [0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1.0, 1.5, 1.75, 2.0, 2.5, 5.0, 30.0];
+const STAGE_BUCKETS_S: [f64; 17] =
+    [0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 0.75, 1.0, 1.5, 1.75, 2.0, 2.5, 3.5, 5.0, 7.0, 10.0, 30.0];
 
 /// The process-wide recorder, installed at first use.
 pub static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {

@@ -17,6 +17,7 @@ mod lane_move;
 mod parked;
 mod partner;
 mod planner;
+mod progress;
 mod relayer;
 mod retries;
 mod step;

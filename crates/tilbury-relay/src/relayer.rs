@@ -13,6 +13,7 @@ use crate::contract::TilburyBridge::submitProofCall;
 use crate::fork::{Claim, Fork, ForkCall};
 use crate::partner::{RecoverySearch, add_gas_margin};
 use crate::planner::{ATTESTATION_DISTANCE, Payout, Planner};
+use crate::progress::LaneProgress;
 use crate::retries::Retries;
 use crate::views::{Source, Views};
 use crate::{BridgeState, Partner, RelayError, Step};
@@ -41,6 +42,7 @@ pub struct Relayer {
     /// Whether a retry was mined since the last attempt of a payout.
     has_retried: bool,
     step_count: usize,
+    progress: LaneProgress,
 }
 
 impl Relayer {
@@ -58,6 +60,7 @@ impl Relayer {
             retries: Retries::default(),
             has_retried: false,
             step_count: 0,
+            progress: LaneProgress::default(),
             max_gas: DEFAULT_MAX_GAS,
         }
     }
@@ -66,6 +69,12 @@ impl Relayer {
     #[must_use]
     pub fn with_max_gas(self, max_gas: u64) -> Self {
         Self { max_gas, ..self }
+    }
+
+    /// Returns the Unix time of a final block before which the contract has paid or parked every payment, once a step has
+    /// found one.
+    pub fn get_complete_time_ms(&self) -> Option<u64> {
+        self.progress.get_complete_time_ms()
     }
 
     /// Sends the most urgent transaction, if any. Each step uses the next gateway, so that none can withhold a payment.
@@ -186,11 +195,15 @@ impl Relayer {
         source: &Source,
         gateway_index: usize,
     ) -> Result<Option<Step>, RelayError> {
-        let Some(payment) = planner.fetch_payments(1, source.client.get_finalized_height()).await?.pop() else {
+        let (head, next_sequence) = (source.client.get_finalized(), planner.state.next_sequence);
+        let Some(payment) = planner.fetch_payments(1, head.get_height()).await?.pop() else {
+            self.progress.record_absent_payment(next_sequence, head.get_timestamp_ms());
             return Ok(None);
         };
         let payment = source.client.clone().verify_payment(&payment, get_unix_time_ms());
-        let payment_height = payment.map_err(GatewayError::InvalidProof)?.get_block().get_height();
+        let payment = payment.map_err(GatewayError::InvalidProof)?;
+        let payment_height = payment.get_block().get_height();
+        self.progress.record_pending_payment(next_sequence, payment.get_block().get_timestamp_ms());
         let (mut anchor, known_term) = (fetch_recent_proof(planner, source).await?, planner.state.get_known_term());
         let parameters = &planner.state.parameters;
         if anchor.get_signer_term(parameters) > known_term {

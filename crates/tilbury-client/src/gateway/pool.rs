@@ -108,7 +108,8 @@ impl GatewayPool {
     }
 
     /// Returns a pool of only the gateway at `index`.
-    pub(crate) fn create_single_pool(&self, index: usize) -> Self {
+    #[must_use]
+    pub fn create_single_pool(&self, index: usize) -> Self {
         Self::from_gateways([self.get_gateway(index).clone()].into())
     }
 

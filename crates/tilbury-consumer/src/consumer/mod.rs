@@ -84,6 +84,7 @@ pub struct Consumer<H> {
     /// An error that followed the payments of the last returned event.
     deferred_error: Option<ClientError>,
     is_always_expecting: bool,
+    max_audit_interval: Option<Duration>,
     next_demand_time: Instant,
 }
 
@@ -134,6 +135,7 @@ impl<H: PaymentHandler> Consumer<H> {
             next_notice_search_time: Instant::now(),
             deferred_error: None,
             is_always_expecting: false,
+            max_audit_interval: None,
             next_demand_time: Instant::now(),
         };
         consumer.update_demand()?;
@@ -144,6 +146,12 @@ impl<H: PaymentHandler> Consumer<H> {
     pub fn set_always_expecting(&mut self, is_always_expecting: bool) {
         self.is_always_expecting = is_always_expecting;
         self.next_demand_time = Instant::now();
+    }
+
+    /// Makes the consumer audit its lane at least every `interval`, on the connections that it has anyway. Otherwise one
+    /// that expects no payment audits about once an hour.
+    pub fn set_max_audit_interval(&mut self, interval: Duration) {
+        self.max_audit_interval = Some(interval);
     }
 
     /// Makes the consumer store the notices of its lane's holds for a [`crate::HoldWebhook`].
@@ -419,6 +427,9 @@ impl<H: PaymentHandler> Consumer<H> {
         self.start_notices()?;
         for subscription in self.notices.as_deref_mut().into_iter().chain([&mut self.subscription]) {
             subscription.set_expecting(self.is_always_expecting || demand.is_expecting);
+        }
+        if let Some(interval) = self.max_audit_interval {
+            self.subscription.request_audit(interval);
         }
         // The first block after a deadline is final between one and three slots later. Audits get rarer if it is not.
         let slot_duration_ms = self.subscription.get_light_client().get_parameters().slot_duration_ms;

@@ -23,12 +23,15 @@ use super::client_arguments::{
 use super::consumer_assets::ConsumerAssets;
 use super::consumer_events::{EventPrinter, describe_missing_assignment};
 use super::cross_check_arguments::CrossCheckArguments;
+use super::metrics_arguments::MetricsArguments;
 use super::record_view::print_gap;
 use super::webhook::{WebhookArguments, deliver_notices, deliver_records};
 use crate::output::Output;
 
 /// Time for which a process that has received a stop signal still waits for the lock of its database.
 const EXIT_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time between two audits of an idle consumer that exports its lag, which only an audit can renew.
+const MONITORED_AUDIT_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub(super) struct ConsumerArguments {
@@ -73,6 +76,8 @@ pub(super) struct ConsumerArguments {
     pub(super) until_current: bool,
     #[command(flatten)]
     webhook: WebhookArguments,
+    #[command(flatten)]
+    metrics: MetricsArguments,
 }
 
 impl ConsumerArguments {
@@ -155,6 +160,9 @@ impl ConsumerArguments {
         let mut consumer = Consumer::new(database, handler, pool.clone(), config)?;
         consumer.set_last_sequence(self.until_sequence.unwrap_or(u64::MAX));
         consumer.set_always_expecting(self.until_current || self.until_sequence.is_some());
+        if self.metrics.is_enabled() {
+            consumer.set_max_audit_interval(MONITORED_AUDIT_INTERVAL);
+        }
         if H::ROLE == Terminal::ROLE && self.webhook.is_enabled() {
             consumer.follow_hold_notices();
         }
@@ -175,6 +183,7 @@ impl ConsumerArguments {
         output: Output,
         process_events: impl AsyncFnOnce(EventPrinter<'_>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
+        self.metrics.start_exporter()?;
         // A restart would not end the wait for a suspended process that locks the database.
         tilbury_files::set_lock_timeout(Duration::MAX);
         let result = crate::output::run_with_warning_queue(|| {

@@ -1,9 +1,10 @@
-//! The lines that `terminal` and `bridge` print for the events of their lane.
+//! The lines that `terminal` and `bridge` print for the events of their lane, and the lag that those events prove.
 
 use serde_json::json;
 use tilbury_client::{Event, EventKind};
 use tilbury_consumer::{Bridge, Outcome, PaymentHandler, PaymentRecord};
 use tilbury_light::VerifiedAccount;
+use tilbury_monitoring::LaneLag;
 use tilbury_types::{AssetId, Lane, StoreId};
 use tokio::sync::watch;
 
@@ -39,6 +40,7 @@ pub(super) struct EventPrinter<'a> {
     reported_gap_sequence: u64,
     reported_lanes: Vec<(Lane, u64)>,
     has_explained_recording: bool,
+    lag: LaneLag,
 }
 
 impl<'a> EventPrinter<'a> {
@@ -57,6 +59,7 @@ impl<'a> EventPrinter<'a> {
             reported_gap_sequence: 0,
             reported_lanes: Vec::new(),
             has_explained_recording: false,
+            lag: LaneLag::register(role),
         }
     }
 
@@ -88,6 +91,10 @@ impl<'a> EventPrinter<'a> {
         self.change_sender.send_modify(|max_asset| *max_asset = assets.fold(*max_asset, Ord::max));
         if let Some(account) = event.kind.get_audit().filter(|_| self.role == Bridge::ROLE) {
             self.report_other_lanes(account)?;
+        }
+        // A payment proves nothing about the others: one can be withheld, or in a gap.
+        if let EventKind::Audited(account) = &event.kind {
+            self.lag.record_complete_time(account.get_block().get_timestamp_ms());
         }
         let gateway = self.assets.pool.get_gateway(event.gateway_index).to_string();
         match &event.kind {

@@ -35,6 +35,7 @@ mod issuer;
 mod key;
 mod lane;
 mod light;
+mod metrics_arguments;
 mod node;
 mod operator_arguments;
 mod output_file;
@@ -42,6 +43,7 @@ mod payer_arguments;
 mod payer_outcome;
 mod payment_arguments;
 mod payments;
+mod probe;
 mod record_view;
 mod relay;
 mod replay;
@@ -108,6 +110,7 @@ pub(crate) enum Command {
     Edge(edge::Arguments),
     Token(token::Arguments),
     Seats(seats::Arguments),
+    Probe(Box<probe::Arguments>),
     Key(key::Arguments),
     Genesis(genesis::Arguments),
     Staking(staking::Arguments),
@@ -123,6 +126,7 @@ impl Command {
             Self::Node(_) | Self::Edge(_) | Self::Relay(_) | Self::Serve(_) | Self::Terminal(_) | Self::Bridge(_) => {
                 LevelFilter::INFO
             }
+            Self::Probe(_) => LevelFilter::INFO,
             // Its injected faults cause warnings by design.
             #[cfg(feature = "test-tools")]
             Self::Simulate(_) => LevelFilter::OFF,
@@ -166,6 +170,7 @@ impl Command {
             Self::Edge(arguments) => edge::run_command(arguments),
             Self::Token(arguments) => token::run_command(arguments, output),
             Self::Seats(arguments) => seats::run_command(arguments, output),
+            Self::Probe(arguments) => probe::run_command(*arguments, output),
             Self::Key(arguments) => key::run_command(arguments, output),
             Self::Genesis(arguments) => genesis::run_command(arguments, output),
             Self::Staking(arguments) => staking::run_command(arguments, output),

@@ -8,6 +8,7 @@ use serde_json::json;
 use tilbury_api::{AmountView, ReferenceView};
 use tilbury_consumer::{HoldWebhook, NoticeRecord, PaymentHandler, PaymentRecord, Webhook};
 use tilbury_keys::resolve_secret_argument;
+use tilbury_monitoring::WebhookLag;
 use tilbury_types::{Genesis, HoldNotice, HoldStep};
 
 use super::consumer_assets::ConsumerAssets;
@@ -60,11 +61,15 @@ pub(super) async fn deliver_records<H: PaymentHandler>(
     output: Output,
 ) -> anyhow::Result<()> {
     let Some(webhook) = webhook else { return Ok(()) };
+    let lag = &WebhookLag::register();
     let prepare_body = |record: PaymentRecord| async move {
+        lag.record_pending_time(record.payment.timestamp_ms);
         assets.wait_for_asset(record.payment.transfer.asset).await;
         serde_json::to_string(&assets.create_view(H::ROLE, &record).into_webhook_body()).expect("every key is a string")
     };
-    Ok(webhook.deliver_prepared_records::<H, _>(prepare_body, |message| output.print_warning(message)).await?)
+    webhook.deliver_prepared_records::<H, _>(prepare_body, |message| output.print_warning(message)).await?;
+    lag.record_pending_time(None);
+    Ok(())
 }
 
 /// Delivers the stored steps of the lane's holds, if there is a `webhook`.

@@ -16,6 +16,7 @@ mod hold_webhooks;
 mod http_clients;
 mod load_balancer;
 mod lock_waits;
+mod metrics;
 mod npm_payer;
 mod offline;
 mod operator_key;

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
 use crate::evm_node::{TestToken, start_evm_node};
+use crate::metrics::MetricsListener;
 use crate::workspace::wait_until;
 
 const ROUND_COUNT: u8 = 6;
@@ -145,10 +146,15 @@ fn evm_balances_equal_the_payments_across_kills_a_second_relayer_a_stuck_transac
     assert_eq!(workspace.run_command(&next_command)[0]["next_sequence"], next_sequence + 1);
 
     // That payment names no recipient.
-    let relayer = start_relayer(1);
+    let listener = MetricsListener::reserve();
+    let relayer = workspace.spawn_command(
+        &format!("relay run {} {gateways} {}", format_target(1), listener.format_option()),
+        "relay.jsonl",
+    );
     wait_until("the payment is parked", || fetch_status()["parked"] != json!([]));
     let parked = &fetch_status()["parked"][0];
     assert_eq!((&parked["sequence"], &parked["cause"]), (&json!(next_sequence), &json!("BadAddress")));
+    listener.wait_for_present("relayer");
 
     // Only that payment is above this height.
     drop(relayer);

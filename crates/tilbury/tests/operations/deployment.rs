@@ -5,16 +5,22 @@ use std::collections::BTreeSet;
 use tilbury_gateway::GatewayConfig;
 use tilbury_node::NodeConfig;
 
+use crate::monitored_clients::MonitoredClients;
 use crate::network::Network;
 use crate::node::{GATEWAY_CONFIG, VALIDATOR_CONFIG, send_request};
 use crate::workspace::Workspace;
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
+const MONITORING_PAGE: &str = include_str!("../../../../docs/monitoring.md");
 const OPERATIONS_PAGE: &str = include_str!("../../../../docs/operations.md");
+
+fn remove_histogram_suffix(name: &str) -> &str {
+    name.strip_suffix("_bucket").or(name.strip_suffix("_count").filter(|it| it.ends_with("_seconds"))).unwrap_or(name)
+}
 
 fn list_metric_names(text: &str) -> BTreeSet<&str> {
     let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
-    words.filter(|word| word.starts_with("tilbury_")).map(|name| name.trim_end_matches("_bucket")).collect()
+    words.filter(|word| word.starts_with("tilbury_")).map(remove_histogram_suffix).collect()
 }
 
 #[test]
@@ -38,14 +44,16 @@ fn example_configurations_parse_and_every_default_is_documented() {
 }
 
 #[test]
-fn alerts_and_documentation_name_the_metrics_that_nodes_serve() {
+fn alerts_and_documentation_name_the_metrics_that_nodes_and_clients_serve() {
     let workspace = Workspace::create();
     let network = Network::start_traced(&workspace, "", "");
     network.pay_merchant("1");
     // A counter with labels appears at its first increment.
     send_request(&format!("{}/v1/proofs/handoff/1000000", network.gateway.get_gateway_url()), None).unwrap();
     network.validators[0].wait_for_blocks(8);
-    let pages = [&network.validators[0], &network.gateway].map(|node| node.fetch_admin_page("/metrics").unwrap().1);
+    let [validator_page, gateway_page] =
+        [&network.validators[0], &network.gateway].map(|node| node.fetch_admin_page("/metrics").unwrap().1);
+    let pages = [validator_page, gateway_page, MonitoredClients::start(&network).fetch_pages()];
     for page in &pages {
         let list_names =
             |prefix| BTreeSet::from_iter(page.lines().filter_map(|it| it.strip_prefix(prefix)?.split(' ').next()));
@@ -54,7 +62,7 @@ fn alerts_and_documentation_name_the_metrics_that_nodes_serve() {
     let declared_names = pages.iter().flat_map(|page| page.lines()).filter_map(|line| line.strip_prefix("# TYPE "));
     let mut served: BTreeSet<_> = declared_names.flat_map(list_metric_names).collect();
     assert_eq!(&list_metric_names(ALERTS) - &served, BTreeSet::new());
-    let mut documented = list_metric_names(OPERATIONS_PAGE);
+    let mut documented = &list_metric_names(OPERATIONS_PAGE) | &list_metric_names(MONITORING_PAGE);
     // These appear at their first event, and `docs/gateway.md` lists the gateway's own.
     for names in [&mut served, &mut documented] {
         names.retain(|name| !["tilbury_invalid_messages_total", "tilbury_requested_batches_total"].contains(name));

@@ -18,6 +18,7 @@ mod host_conditions;
 mod key_custody;
 mod killed_chain;
 mod lowered_limits;
+mod monitored_clients;
 mod monitoring;
 mod network;
 mod new_network;

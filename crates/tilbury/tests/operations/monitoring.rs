@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use tilbury_devnet::PortLease;
 use tilbury_node::TEST_CONDITIONS_PATH;
 
+use crate::monitored_clients::MonitoredClients;
 use crate::network::Network;
 use crate::node::{Node, RUNTIME, send_request};
 use crate::workspace::{Process, Workspace, wait_until};
@@ -27,17 +28,16 @@ struct Prometheus {
 }
 
 impl Prometheus {
-    /// Scrapes only `node`, with the files of `deploy/`. Their intervals are shortened, and no threshold is changed.
-    fn start(workspace: &Workspace, node: &Node) -> Self {
+    /// Scrapes only `node` and `clients`, with the files of `deploy/`. Their intervals are shortened, and no threshold is changed.
+    fn start(workspace: &Workspace, node: &Node, clients: &MonitoredClients) -> Self {
         let replacements = [("[2m]", "[8s]"), ("[1m]", "[4s]"), ("for: 2m", "for: 8s"), ("for: 1m", "for: 4s")];
         workspace.write_file(
             "alerts.yml",
             replacements.iter().fold(ALERTS.to_owned(), |text, (old, new)| text.replace(old, new)),
         );
-        workspace.write_file(
-            "prometheus.yml",
-            PROMETHEUS_CONFIG.replace("5s", "1s").replace("127.0.0.1:7401", &node.get_admin_address()),
-        );
+        let config = PROMETHEUS_CONFIG.replace("5s", "1s").replace("127.0.0.1:7401", &node.get_admin_address());
+        let add_target = |config: String, address| config.replacen("[]", &format!("['{address}']"), 1);
+        workspace.write_file("prometheus.yml", clients.addresses.iter().fold(config, add_target));
         let (port_lease, mut command) = (PortLease::acquire(1).unwrap(), Command::new("prometheus"));
         command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=samples", "--log.level=error"]);
         command.arg(format!("--web.listen-address=127.0.0.1:{}", port_lease.get_ports()[0]));
@@ -78,7 +78,8 @@ fn starve_cpu(node: &Node) -> Process {
 fn prometheus_names_the_seat_and_the_cause_of_each_fault_and_answers_the_dashboard() {
     let workspace = Workspace::create();
     let network = Network::start_traced(&workspace, "parameters.slot_duration_ms = 750", "");
-    let (prometheus, validators) = (Prometheus::start(&workspace, &network.gateway), &network.validators);
+    let clients = MonitoredClients::start(&network);
+    let (prometheus, validators) = (Prometheus::start(&workspace, &network.gateway, &clients), &network.validators);
     let peers = validators.iter().chain([&network.gateway]);
     let link_delays_ms = Value::from_iter(peers.map(|node| (node.show_key("network.key"), 400)));
     set_conditions(&validators[0], &json!({ "fsync_delay_ms": 100 }));

@@ -13,6 +13,7 @@ use tilbury_api::ReceiptStream;
 use tilbury_client::{GatewayPool, create_http_client_builder};
 use tilbury_consumer::read_light_client;
 use tilbury_keys::{read_secret_file, resolve_secret_argument};
+use tilbury_monitoring::LaneLag;
 use tilbury_relay::{
     BridgeConfig, BridgeState, LaneHistory, ParkedPayment, Partner, PartnerConfig, RelayError, Relayer,
     check_first_sequence, deploy_bridge, fetch_earlier_payouts, fetch_first_sequence, is_retired, recover_bridge,
@@ -22,6 +23,7 @@ use tilbury_types::{Address, Lane};
 
 use self::history::HistoryArguments;
 use super::client_arguments::{GatewayArguments, GenesisArguments, create_lane_parser, create_runtime};
+use super::metrics_arguments::MetricsArguments;
 use crate::output::Output;
 
 const WEI_PER_GWEI: u128 = 1_000_000_000;
@@ -55,6 +57,8 @@ enum Command {
         #[arg(long, value_name = "GAS", default_value_t = tilbury_relay::DEFAULT_MAX_GAS)]
         #[arg(value_parser = clap::value_parser!(u64).range(1_000_000..))]
         max_gas: u64,
+        #[command(flatten)]
+        metrics: MetricsArguments,
     },
     /// Deploy a contract that trusts the finalized header of a light client. The key becomes its administrator.
     #[command(after_help = "Example:\n  tilbury relay deploy --rpc-url URL --key admin.key --state light.state \
@@ -217,7 +221,8 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
 
 async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> {
     let (partner, contract) = match command {
-        Command::Run { target, gateways, poll_interval_ms, max_gas } => {
+        Command::Run { target, gateways, poll_interval_ms, max_gas, metrics } => {
+            metrics.start_exporter()?;
             let partner = target.partner.create_partner()?;
             partner.fetch_state(target.contract).await.context("cannot read the contract")?;
             let relayer = Relayer::new(partner, target.contract, gateways.create_pool()?).with_max_gas(max_gas);
@@ -353,8 +358,13 @@ async fn print_status(partner: &Partner, contract: EvmAddress, output: Output) -
 }
 
 async fn run_relayer(mut relayer: Relayer, poll_interval: Duration, output: Output) -> anyhow::Result<()> {
+    let lag = LaneLag::register("relayer");
     loop {
-        match relayer.run_step().await {
+        let result = relayer.run_step().await;
+        if let Some(time_ms) = relayer.get_complete_time_ms() {
+            lag.record_complete_time(time_ms);
+        }
+        match result {
             Ok(Some(step)) => {
                 output.print_result(&step, step.to_string())?;
                 continue;
