@@ -4,7 +4,7 @@ An independent check of [the promises](../docs/promises.md), by a model that wro
 
 ## Release 0.5.0, on 20d4f82a
 
-**A renamed payment file was paid twice in 2 of 125 attempts, which is a [known issue](../README.md#known-issues). No other answer was wrong, no final payment was lost, and no time limit that was judged was exceeded.**
+**A renamed payment file was paid twice in 2 of 125 attempts, which is a [known issue](../docs/known-issues.md). No other answer was wrong, no final payment was lost, and no time limit that was judged was exceeded.**
 A model tester ran another tester's recorder and checker, which are not in the repository, once per setup, on 14 cores of a busy machine with the data in memory. Each run had 3 gateways, 3 edges, 5 service replicas,
 6 terminals, 4 bridges, webhooks, an npm till and the payers' commands. The checker compares each answer with a model that it builds from the receipts. It detected all 15 errors that were planted in a copy of each record.
 
