@@ -177,7 +177,7 @@ pub struct PaymentOutcome {
 
 impl PaymentOutcome {
     /// Returns the outcome with `status` and no receipt.
-    pub fn new(uetr: Uetr, status: PaymentStatus, reason: Option<ReasonCode>) -> Self {
+    pub(crate) fn new(uetr: Uetr, status: PaymentStatus, reason: Option<ReasonCode>) -> Self {
         Self { uetr, status, reason, result: None, debit: None, receipt_id: None, timestamp_ms: None }
     }
 }

@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 pub type Result<T> = std::result::Result<T, ServiceError>;
 
 /// A request has no result. That never proves that an order is unpaid.
-#[derive(Debug, Serialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct ServiceError {
     #[serde(skip)]
     status: StatusCode,

@@ -5,6 +5,7 @@ mod account_key;
 mod assets;
 mod authority;
 mod balance;
+mod bank_arguments;
 mod batch;
 #[cfg(feature = "test-tools")]
 mod bench;
@@ -22,6 +23,7 @@ mod cross_check_arguments;
 mod demo;
 #[cfg(feature = "test-tools")]
 mod devnet;
+mod directory;
 mod edge;
 mod election_limits;
 mod exchange;
@@ -87,6 +89,7 @@ pub(crate) enum Command {
     Transfer(Box<transfer::Arguments>),
     Batch(Box<batch::Arguments>),
     Serve(Box<serve::Arguments>),
+    Directory(directory::Arguments),
     Exchange(Box<exchange::Arguments>),
     Hold(Box<hold::Arguments>),
     Balance(balance::Arguments),
@@ -147,6 +150,7 @@ impl Command {
             Self::Transfer(arguments) => transfer::run_command(*arguments, output),
             Self::Batch(arguments) => batch::run_command(*arguments, output),
             Self::Serve(arguments) => serve::run_command(*arguments, output),
+            Self::Directory(arguments) => directory::run_command(arguments, output),
             Self::Exchange(arguments) => exchange::run_command(*arguments, output),
             Self::Hold(arguments) => hold::run_command(*arguments, output),
             Self::Balance(arguments) => balance::run_command(arguments, output),

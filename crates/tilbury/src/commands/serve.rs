@@ -8,12 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
+use tilbury_bank::Bank;
 use tilbury_payer::{IdError, Payer, PayerConfig, PayerSetup};
-use tilbury_service::{ServiceConfig, serve_requests};
+use tilbury_service::{ServiceConfig, ServiceExtension, serve_requests};
 use tilbury_types::{Address, ProtocolRules};
 use tokio::net::TcpSocket;
+use tokio::task::JoinSet;
 
 use super::account_key::{AccountKey, build_signer};
+use super::bank_arguments::BankArguments;
 use super::changeover_arguments::ChangeoverArguments;
 use super::consumer::watch_signals;
 use super::governance::ChainArguments;
@@ -27,7 +30,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 
 /// Run an HTTP service that pays and verifies for a back end in any language.
 ///
-/// It stores no order, so any number of replicas can use one account. GET /v1/openapi.json describes the requests.
+/// Any number of replicas can use one account. GET /v1/openapi.json describes the requests.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  tilbury serve --genesis genesis.json --gateway http://127.0.0.1:7402 --key payer.key --token-file token"
@@ -64,6 +67,15 @@ pub(crate) struct Arguments {
     accept_key_price: bool,
     #[command(flatten)]
     changeover: ChangeoverArguments,
+    #[command(flatten)]
+    bank: BankArguments,
+}
+
+fn bind_socket(address: SocketAddr) -> anyhow::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    Ok(socket)
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
@@ -77,6 +89,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         (None, [key]) => key.get_address(),
         _ => bail!("several --key options need --account"),
     };
+    let bank_config = arguments.bank.read_config(arguments.listen)?;
     let (genesis, pool) = (arguments.chain.genesis.read_genesis()?, arguments.chain.gateways.create_pool()?);
     let state = arguments.chain.trust.load_state(&genesis, &pool)?;
     let service_config = ServiceConfig {
@@ -97,26 +110,30 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     let runtime = tokio::runtime::Runtime::new()?;
     let mut signal = watch_signals(&runtime)?;
     runtime.block_on(async {
-        let socket = if arguments.listen.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(arguments.listen).with_context(|| format!("cannot listen on {}", arguments.listen))?;
+        let socket = bind_socket(arguments.listen)?;
         let connection = Payer::connect(pool, state.light_client.clone(), setup).await;
         let (client, driver) = connection.map_err(|error| state.explain_error(error))?;
         let version = client.get_protocol_version();
         ensure!(ProtocolRules::for_version(version).has_compound_transactions, IdError::NeedsKeys(version));
+        let mut servers = JoinSet::new();
+        let mut extension = ServiceExtension::default();
+        if let Some(config) = bank_config {
+            let bank = Bank::open(client.clone(), config).await?;
+            extension = bank.build_extension();
+            let listener = bind_socket(arguments.bank.participant_listen)?.listen(LISTEN_BACKLOG)?;
+            servers.spawn(bank.serve_participants(listener));
+        }
         let listener = socket.listen(LISTEN_BACKLOG)?;
         let url = format!("http://{}", listener.local_addr()?);
         let report = json!({ "event": "listening", "url": url, "account": account });
         output.print_result(&report, format_args!("paying from {account}, and listening on {url}"))?;
-        let (mut driver, mut server) = (
-            tokio::spawn(driver),
-            tokio::spawn(serve_requests(listener, client.clone(), service_config, Default::default())),
-        );
+        servers.spawn(serve_requests(listener, client.clone(), service_config, extension));
+        let mut driver = tokio::spawn(driver);
         loop {
             let result = tokio::select! {
                 _ = &mut signal => Some(Ok(())),
                 error = &mut driver => Some(Err(state.explain_error(error?))),
-                result = &mut server => Some(result?.context("the listener failed")),
+                Some(result) = servers.join_next() => Some(result?.context("the listener failed")),
                 () = tokio::time::sleep(STATE_SAVE_INTERVAL) => None,
             };
             state.save_state(&client.get_light_client(), output);

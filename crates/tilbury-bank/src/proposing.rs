@@ -1,0 +1,178 @@
+//! The sender's requests to other participants: a look-up, and the proposal and the quote that decide a payment.
+
+use axum::http::StatusCode;
+use futures_util::future::OptionFuture;
+use serde::Serialize;
+use tilbury_client::get_unix_time_ms;
+use tilbury_payer::{OrderId, Quote};
+use tilbury_service::{ReasonCode, Result, ServiceError};
+use tilbury_types::{Lane, Transfer};
+use utoipa::ToSchema;
+
+use crate::bank::Bank;
+use crate::directory::Role;
+use crate::identifiers::{Bic, Uetr};
+use crate::messages::{Beneficiary, Proposal, ProposalRequest, QuoteRequest, ReplyBody, Request, RequestBody};
+use crate::payment::{AccountId, Exchange, Payment};
+use crate::peers::{Peer, Peers};
+use crate::reference::PaymentReference;
+use crate::signed::{Signable, Signed};
+use crate::store::{Decision, SentPayment};
+
+/// A bank's signed answer to a look-up. It reserves and promises nothing.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum LookupOutcome {
+    /// The account exists.
+    Found(Beneficiary),
+    /// The account is unknown or closed, or the bank does not disclose it.
+    Rejected {
+        /// The bank's reason.
+        reason: ReasonCode,
+    },
+}
+
+/// Fails unless the account that a proposal names is still the one of `peer`.
+fn check_account(peer: &Peer, account: tilbury_types::Address) -> Result<()> {
+    if peer.participant.account == account {
+        return Ok(());
+    }
+    let message = format!("the account of {} has changed since the proposal; cancel the payment", peer.participant.bic);
+    Err(ServiceError::new(StatusCode::CONFLICT, "directory_changed", message))
+}
+
+impl Bank {
+    /// Asks the bank `agent` who holds `account`.
+    ///
+    /// # Errors
+    /// Returns [`ServiceError`] if that bank is not listed, or gives no signed answer.
+    pub async fn look_up_beneficiary(&self, agent: &Bic, account: AccountId) -> Result<LookupOutcome> {
+        let peers = self.get_peers_as(Role::Bank)?;
+        let peer = peers.get_peer(agent, Role::Bank)?;
+        let request = self.build_request(agent, RequestBody::Lookup(account)).to_json();
+        match peer.send_request(&request, &self.0.message_key).await?.0 {
+            ReplyBody::Beneficiary(beneficiary) => Ok(LookupOutcome::Found(beneficiary)),
+            ReplyBody::Rejected(reason) => Ok(LookupOutcome::Rejected { reason }),
+            _ => Err(peer.describe_failure("its reply is not one to a look-up")),
+        }
+    }
+
+    /// Returns a proposal of `payment` with a new order ID and salt, and the accounts of the current directory.
+    pub(crate) fn build_proposal(&self, uetr: Uetr, payment: &Payment) -> Result<ProposalRequest> {
+        if payment.creditor_agent == self.0.bic {
+            return Err(ServiceError::from_invalid_input("creditor_agent is this institution"));
+        }
+        let peers = self.get_peers_as(Role::Bank)?;
+        let sender_account = self.0.payer.get_account();
+        let payer_account = match &payment.exchange {
+            Some(exchange) => peers.get_peer(&exchange.dealer, Role::Dealer)?.participant.account,
+            None => sender_account,
+        };
+        let proposal = Proposal {
+            uetr,
+            order_id: OrderId::generate(get_unix_time_ms(), &rand::random()).as_str().into(),
+            payment: payment.clone(),
+            sender_account,
+            payer_account,
+            receiver_account: peers.get_peer(&payment.creditor_agent, Role::Bank)?.participant.account,
+        };
+        let json = self.build_request(&payment.creditor_agent, RequestBody::Proposal(proposal.into())).to_json();
+        // Only a caller in Rust can build a payment that its own parser refuses.
+        ProposalRequest::parse(json).ok_or_else(|| ServiceError::from_invalid_input("an address has too many lines"))
+    }
+
+    /// Returns the transfer that the receiver of `request` must get.
+    pub(crate) async fn build_transfer(&self, request: &ProposalRequest) -> Result<Transfer> {
+        let (asset, amount) = self.parse_money(&request.proposal.payment.amount).await?;
+        let reference = request.to_reference().into();
+        Ok(Transfer { recipient: request.proposal.receiver_account, lane: Lane(0), asset, amount, reference })
+    }
+
+    /// Returns the dealer's quote for `request`, or the reason why there is no acceptable one.
+    async fn fetch_quote(
+        &self,
+        peers: &Peers,
+        request: &ProposalRequest,
+        exchange: &Exchange,
+    ) -> Result<std::result::Result<Box<Quote>, ReasonCode>> {
+        let proposal = &request.proposal;
+        let dealer = peers.get_peer(&exchange.dealer, Role::Dealer)?;
+        check_account(dealer, proposal.payer_account)?;
+        let body = RequestBody::Quote(QuoteRequest {
+            uetr: proposal.uetr,
+            order_id: proposal.order_id.clone(),
+            proposal_hash: request.hash,
+            creditor_agent: proposal.payment.creditor_agent.clone(),
+            amount: proposal.payment.amount.clone(),
+            price_asset: exchange.max_price.asset.clone(),
+        });
+        let json = self.build_request(&exchange.dealer, body).to_json();
+        let quote = match dealer.send_request(&json, &self.0.message_key).await?.0 {
+            ReplyBody::Quote(quote) => quote,
+            ReplyBody::Rejected(reason) => return Ok(Err(reason)),
+            _ => return Err(dealer.describe_failure("its reply is not one to a request for a quote")),
+        };
+        // The dealer has written every term, so each is compared with the proposal.
+        let terms = quote.get_terms();
+        let (price_asset, max_price) = self.parse_money(&exchange.max_price).await?;
+        let expected_payment = Transfer {
+            recipient: proposal.payer_account,
+            lane: Lane(0),
+            asset: price_asset,
+            amount: terms.payment.amount,
+            reference: PaymentReference::Price(proposal.uetr).into(),
+        };
+        let is_expected = quote.check_customer(self.get_chain_id(), proposal.sender_account).is_ok()
+            && quote.get_dealer() == proposal.payer_account
+            && terms.order == proposal.order_id
+            && terms.payment == expected_payment
+            && terms.payout == Some(self.build_transfer(request).await?)
+            && terms.commission.is_none();
+        if !is_expected {
+            return Err(dealer.describe_failure("its quote has other terms than the request"));
+        }
+        Ok(if terms.payment.amount <= max_price { Ok(quote) } else { Err(ReasonCode::AMOUNT_NOT_ALLOWED) })
+    }
+
+    /// Replaces `request` with the proposal `signed` of the same UETR, which a restore has removed from the table. The
+    /// payment then continues under its first order ID, which the ledger executes once.
+    async fn recover_proposal(&self, peers: &Peers, request: &ProposalRequest, signed: Signed) -> Result<SentPayment> {
+        let own_keys = &peers.get_peer(&self.0.bic, Role::Bank)?.participant.message_keys;
+        let is_own = signed.is_signed_by::<Request>(own_keys);
+        let earlier_request = ProposalRequest::parse(signed.content).filter(|earlier| {
+            is_own
+                && earlier.debtor_agent == self.0.bic
+                && earlier.proposal.uetr == request.proposal.uetr
+                && earlier.proposal.order_id != request.proposal.order_id
+        });
+        let Some(earlier_request) = earlier_request else {
+            let message = "the receiver reports an earlier proposal with this UETR, whose key the directory no longer \
+                lists. It may be paid; look for the UETR in the account's statement";
+            return Err(ServiceError::new(StatusCode::CONFLICT, "earlier_order", message));
+        };
+        self.0.store.sent.replace_proposal(request, &earlier_request).await
+    }
+
+    /// Asks the receiver and any dealer at the same time, stores the first decision that any replica reaches, and returns the
+    /// payment's row. That row has another proposal if the receiver knows an earlier one.
+    pub(crate) async fn decide_payment(&self, request: &ProposalRequest) -> Result<SentPayment> {
+        let peers = self.get_peers_as(Role::Bank)?;
+        let payment = &request.proposal.payment;
+        let receiver = peers.get_peer(&payment.creditor_agent, Role::Bank)?;
+        check_account(receiver, request.proposal.receiver_account)?;
+        let quote = payment.exchange.as_ref().map(|exchange| Box::pin(self.fetch_quote(&peers, request, exchange)));
+        let (reply, quote) =
+            tokio::join!(receiver.send_request(&request.json, &self.0.message_key), OptionFuture::from(quote));
+        let decision = match reply? {
+            (ReplyBody::Rejected(reason), reply) => Decision::Reject { reply, reason },
+            (ReplyBody::Accepted, reply) => match quote.transpose()? {
+                None => Decision::Transfer { reply },
+                Some(Ok(quote)) => Decision::Exchange { reply, quote },
+                Some(Err(reason)) => Decision::Cancel { reply, reason },
+            },
+            (ReplyBody::EarlierProposal(signed), _) => return self.recover_proposal(&peers, request, signed).await,
+            _ => return Err(receiver.describe_failure("its reply is not one to a proposal")),
+        };
+        self.0.store.sent.store_decision(request, &decision).await
+    }
+}
