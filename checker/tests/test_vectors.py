@@ -32,6 +32,7 @@ ENCODINGS, PROOFS, CHAIN, CHAIN_2, CHAIN_3, CHAIN_4, HOLDS = (
 CHAIN_SETTINGS = json.loads((VECTOR_DIRECTORY / "chain-settings.json").read_text())
 CHAIN_5 = json.loads((VECTOR_DIRECTORY / "chain-version-5.json").read_text())
 CHAIN_6 = json.loads((VECTOR_DIRECTORY / "chain-version-6.json").read_text())
+LIMITED_KEYS = json.loads((VECTOR_DIRECTORY / "chain-limited-keys.json").read_text())
 MULTIPROOFS = json.loads((VECTOR_DIRECTORY / "multiproofs.json").read_text())
 CHAIN_ID = bytes.fromhex(ENCODINGS["chain_id"])
 VOTE_KEY = bytes.fromhex(ENCODINGS["vote_key"]["public_key"])
@@ -72,8 +73,8 @@ def test_merkle_tree_has_expected_root(case: dict[str, Any]) -> None:
 
 @pytest.mark.parametrize(
     "chain",
-    [CHAIN, CHAIN_2, CHAIN_3, CHAIN_4, CHAIN_5, CHAIN_6, CHAIN_SETTINGS, HOLDS],
-    ids=[*"123456", "settings", "holds"],
+    [CHAIN, CHAIN_2, CHAIN_3, CHAIN_4, CHAIN_5, CHAIN_6, CHAIN_SETTINGS, HOLDS, LIMITED_KEYS],
+    ids=[*"123456", "settings", "holds", "limited keys"],
 )
 def test_chain_replays_to_expected_receipts_and_state(chain: dict[str, Any]) -> None:
     genesis = decode_genesis(bytes.fromhex(chain["genesis_encoding"]))

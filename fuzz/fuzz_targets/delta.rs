@@ -9,7 +9,7 @@ use tilbury_fuzz::{Chain, Chunks, VERSION_4_CHAINS, select_item};
 use tilbury_ledger::{Ledger, Snapshot, StateDelta};
 
 /// The snapshots of each chain from height 1. Both states of a delta must come from one ledger, and not from its clones.
-static SNAPSHOTS: LazyLock<[(&Chain, Vec<Snapshot>); 3]> = LazyLock::new(|| {
+static SNAPSHOTS: LazyLock<[(&Chain, Vec<Snapshot>); 4]> = LazyLock::new(|| {
     VERSION_4_CHAINS.each_ref().map(|(chain, ledgers)| {
         let mut ledger = ledgers[0].clone();
         let snapshots = chain.blocks.iter().map(|(block, batches)| {

@@ -84,12 +84,13 @@ impl Chain {
 pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::parse_file(include_str!("../../test-vectors/chain.json")));
 pub static LEDGERS: LazyLock<Vec<Ledger>> = LazyLock::new(|| CHAIN.build_ledgers());
 
-/// The chains of protocol version 4, each with its ledgers: keys and compound transactions, holds, and settings.
-pub static VERSION_4_CHAINS: LazyLock<[(Chain, Vec<Ledger>); 3]> = LazyLock::new(|| {
+/// The chains from protocol version 4 on, each with its ledgers: keys and compound transactions, holds, settings, and limited keys.
+pub static VERSION_4_CHAINS: LazyLock<[(Chain, Vec<Ledger>); 4]> = LazyLock::new(|| {
     let files = [
         include_str!("../../test-vectors/chain-version-4.json"),
         include_str!("../../test-vectors/chain-holds.json"),
         include_str!("../../test-vectors/chain-settings.json"),
+        include_str!("../../test-vectors/chain-limited-keys.json"),
     ];
     files.map(Chain::parse_file).map(|chain| {
         let ledgers = chain.build_ledgers();

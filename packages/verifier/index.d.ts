@@ -92,6 +92,8 @@ export interface PaymentFields {
   hold?: { expiryS: number; hashLock?: string; requestExpiryS?: number };
   /** An idempotency key, with its deadline in Unix seconds. `signPayment` derives it from an order's ID. */
   key?: { name: string; deadlineS: number; partIndex?: number };
+  /** The address of the key that signs, if it is not `sender`. */
+  signer?: string;
   /** In hexadecimal. */
   signature?: string;
 }

@@ -4,6 +4,8 @@ import type { Bytes, HoldRequest, LightClient, PaymentContent, PaymentFields, Re
 export interface Signer {
   /** The 32 bytes of the public key. */
   publicKey: Bytes;
+  /** The account that pays, if this key is one of its limited keys. The default is the key's own address. */
+  account?: string;
   sign(message: Uint8Array): Promise<Bytes>;
 }
 
@@ -69,8 +71,8 @@ export interface SettleOptions {
   onError?: (error: VerifierError) => void;
 }
 
-/** Returns the signer of a file that `tilbury key generate --unencrypted --kind account` wrote. */
-export function importKeyFile(keyFileText: string): Promise<Signer>;
+/** Returns the signer of a file that `tilbury key generate --unencrypted --kind account` wrote. A limited key needs its `account`. */
+export function importKeyFile(keyFileText: string, options?: Pick<Signer, "account">): Promise<Signer>;
 
 /** Builds and signs a payment, and sends nothing. Each call makes a new one, so store the result before settling it. */
 export function signPayment(

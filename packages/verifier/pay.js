@@ -28,13 +28,20 @@ function parseKeyFile(text) {
   throw new TypeError("keyFileText is not an account key file");
 }
 
-export async function importKeyFile(keyFileText) {
+export async function importKeyFile(keyFileText, { account } = {}) {
   const encodedKey = decodeHex(PKCS8_PREFIX + parseKeyFile(keyFileText));
   const key = await crypto.subtle.importKey("pkcs8", encodedKey, "Ed25519", true, ["sign"]);
   const { x } = await crypto.subtle.exportKey("jwk", key);
   const publicKey = Uint8Array.from(atob(x.replaceAll("-", "+").replaceAll("_", "/")), (byte) => byte.charCodeAt(0));
-  return { publicKey, sign: (message) => crypto.subtle.sign("Ed25519", key, message) };
+  return { publicKey, ...(account !== undefined && { account }), sign: (message) => crypto.subtle.sign("Ed25519", key, message) };
 }
+
+/**
+ * Returns the address of the account that `signer` pays from.
+ * @param {import("./index.js").LightClient} client
+ * @param {import("./pay.js").Signer} signer
+ */
+const getAccount = (client, signer) => signer.account?.toLowerCase() ?? client.formatAddress(signer.publicKey);
 
 /**
  * Returns the local time, unless a final block shows that the clock is behind.
@@ -104,7 +111,7 @@ function deriveKeys(client, account, orders) {
  */
 function requestTerms(client, gatewayUrls, signer, validityMs) {
   if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
-  const sender = client.formatAddress(signer.publicKey);
+  const sender = getAccount(client, signer);
   const request = (gatewayUrl) => client.startFromCheckpoint(gatewayUrl, gatewayUrls).then(() => fetchTerms(client, gatewayUrl, sender, validityMs));
   return tryGateways(client, gatewayUrls, request, TERMS_TIMEOUT_MS);
 }
@@ -134,7 +141,8 @@ function checkOptions(options) {
 async function signOrders(client, gatewayUrls, signer, orders, hold) {
   const validitiesMs = orders.map(checkOptions);
   const { account, assets, timeMs } = await requestTerms(client, gatewayUrls, signer, validitiesMs.reduce((max, it) => Math.max(max, it), 0));
-  const [sender, fromSequence] = [client.formatAddress(signer.publicKey), account.outgoing_sequence + 1];
+  const [sender, fromSequence] = [getAccount(client, signer), account.outgoing_sequence + 1];
+  const signerAddress = client.formatAddress(signer.publicKey);
   const keys = deriveKeys(client, sender, orders);
   const drafts = orders.map((options, index) => {
     const { recipient, asset, amount, reference, lane, idempotencyKey, deadlineMs } = options;
@@ -144,7 +152,7 @@ async function signOrders(client, gatewayUrls, signer, orders, hold) {
     // The 53 bits of a safe integer never have the prefix of a single-use salt.
     const salt = Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 11n);
     const payment = { recipient, asset, amount, lane, reference: reference?.normalize("NFC") };
-    const fields = { ...payment, sender, salt, validUntilMs, hold, key: key && { name: idempotencyKey, deadlineS: key.deadlineS } };
+    const fields = { ...payment, sender, signer: signerAddress, salt, validUntilMs, hold, key: key && { name: idempotencyKey, deadlineS: key.deadlineS } };
     const { message } = client.buildPayment(fields);
     if (!options.acceptsHighFee) checkFee(assets, payment);
     if (key?.isPermanent && !options.acceptsKeyPrice) checkKeyPrice(assets, asset);
@@ -209,7 +217,7 @@ export async function signQuote(client, gatewayUrls, signer, quote, { idempotenc
   if (order !== idempotencyKey) throw new VerifierError({ message: "the quote's order is not idempotencyKey", recovery: null });
   const [{ deadlineS, isEnforced }] = deriveKeys(client, account.address, [{ idempotencyKey, deadlineMs, changeover }]);
   if (validUntilMs > deadlineMs) throw new VerifierError({ message: "the quote expires after deadlineMs", recovery: null });
-  const fields = { quote, customer: account.address, deadlineS };
+  const fields = { quote, customer: account.address, signer: client.formatAddress(signer.publicKey), deadlineS };
   fields.controls = await checkDealer(client, gatewayUrls, dealer, fields);
   const signature = encodeHex(await signer.sign(new Uint8Array(client.buildExchange(fields).message)));
   const { id, transaction, transfer, witness } = client.buildExchange({ ...fields, signature });

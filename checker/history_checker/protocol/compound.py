@@ -8,6 +8,7 @@ from .actions import STAKING_ASSET, StakingAction, Transfer, read_action, read_v
 from .encoding import Domain, Reader, compute_hash, require
 from .governance_actions import GovernanceKind, GovernanceRequest
 from .hold_legs import Capture, Hold, HoldingLeg, Release, SetAdmission, read_holding_leg
+from .limited_keys import SetLimitedKey, read_limited_key_leg
 from .settings import Configure, read_configure_leg
 
 MAX_LEG_COUNT = 16_384
@@ -40,6 +41,7 @@ Leg = (
     | SetKeyQuota
     | Configure
     | HoldingLeg
+    | SetLimitedKey
 )
 
 
@@ -93,7 +95,7 @@ def get_fee_asset(leg: Leg) -> int:
 
 
 def get_leg_weight(leg: Leg) -> int:
-    if isinstance(leg, Hold | Capture | Release):
+    if isinstance(leg, Hold | Capture | Release | SetLimitedKey):
         return 16
     freeze_kinds = (GovernanceKind.FREEZE, GovernanceKind.UNFREEZE)
     is_freeze = isinstance(leg, GovernanceRequest) and leg.kind in freeze_kinds
@@ -108,11 +110,11 @@ def _is_combinable(leg: Leg) -> bool:
             GovernanceKind.FREEZE,
             GovernanceKind.UNFREEZE,
         )
-    return not isinstance(leg, StakingAction | SetKeyQuota | Configure)
+    return not isinstance(leg, StakingAction | SetKeyQuota | Configure | SetLimitedKey)
 
 
 def _read_leg(reader: Reader) -> Leg:
-    match tag := reader.read_tag(12):
+    match tag := reader.read_tag(13):
         case 3:
             return PayInvoice(read_valid_transfer(reader), reader.read_u32())
         case 4:
@@ -124,6 +126,8 @@ def _read_leg(reader: Reader) -> Leg:
             return read_configure_leg(reader)
         case 7 | 8 | 9 | 10 | 11:
             return read_holding_leg(reader, tag)
+        case 12:
+            return read_limited_key_leg(reader)
     return read_action(reader, tag)
 
 

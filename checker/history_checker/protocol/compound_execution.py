@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from .accounts import Accounts
 from .actions import StakingAction, Transfer, build_transfer
+from .allowances import Allowances, set_limited_key
 from .compound import (
     Cancel,
     Compound,
@@ -31,12 +32,22 @@ from .hold_legs import (
 )
 from .holdings import Holdings
 from .key_table import HOLD_CODES, INVOICE_CODES, KEY_CODES, EntryRequest, KeyTable
+from .limited_keys import SetLimitedKey
 from .settings import Configure
 from .staking import StakingExecutor
 from .staking_state import StakingState
 from .transactions import Receipt, ResultCode, Transaction
 from .transfers import LegResult, charge_fee, execute_transfer
 
+FreeLeg = (
+    GovernanceRequest
+    | Cancel
+    | SetKeyQuota
+    | Configure
+    | SetAdmission
+    | SetRestriction
+    | SetLimitedKey
+)
 COMPLETED_CODES = (
     ResultCode.SUCCESS,
     ResultCode.CANCELLED,
@@ -47,6 +58,7 @@ COMPLETED_CODES = (
     ResultCode.RELEASED,
     ResultCode.ADMISSION_SET,
     ResultCode.RESTRICTION_SET,
+    ResultCode.LIMITED_KEY_SET,
 )
 
 
@@ -70,7 +82,10 @@ class _LegRecord:
 
 
 class CompoundExecution:
-    def __init__(self, context: BlockContext, item: Transaction, compound: Compound) -> None:
+    def __init__(
+        self, context: BlockContext, item: Transaction, compound: Compound, allowances: Allowances
+    ) -> None:
+        self._allowances = allowances
         self._context, self._item, self._compound = context, item, compound
         self._accounts, self._governance = context.accounts, context.staking.governance
         self._records: list[_LegRecord] = []
@@ -88,10 +103,7 @@ class CompoundExecution:
 
     def _is_free(self, leg: Leg, payer: bytes) -> bool:
         is_issuer = self._governance.assets[get_fee_asset(leg)].issuer == payer
-        return is_issuer and isinstance(
-            leg,
-            GovernanceRequest | Cancel | SetKeyQuota | Configure | SetAdmission | SetRestriction,
-        )
+        return is_issuer and payer not in self._allowances.keys and isinstance(leg, FreeLeg)
 
     def _is_frozen(self, leg: Leg, address: bytes) -> bool:
         frozen_assets = self._governance.get_controls(address).frozen_assets
@@ -104,6 +116,7 @@ class CompoundExecution:
         entry = self._context.holdings.holds.get(leg.hold_id)
         return (
             self._governance.protocol_version >= 5
+            and sender not in self._allowances.keys
             and self._records[0].owner == sender
             and self._compound.instructions[0].key is None
             and entry is not None
@@ -123,7 +136,10 @@ class CompoundExecution:
             isinstance(first_leg, GovernanceRequest)
             and first_leg.kind == GovernanceKind.SET_SIGNERS
         )
-        has_price = self._compound.is_offline or sets_signers or sender not in self._accounts
+        sets_keys = sets_signers or (
+            isinstance(first_leg, SetLimitedKey) and bool(first_leg.limits)
+        )
+        has_price = self._compound.is_offline or sets_keys or sender not in self._accounts
         parties = {sender}
         permanent_key_ids = {
             records[0].receipt_id
@@ -144,6 +160,9 @@ class CompoundExecution:
                 price_count = (has_price and index == 0) + is_new_owner + has_key_price
                 record.fee = fee + price * price_count
             self._fee_totals[asset] += record.fee
+            if self._allowances.check_cost(sender, asset, record.fee, 0):
+                return False
+            self._allowances.costs[sender, asset] += record.fee
         for asset, total in self._fee_totals.items():
             if (
                 total > self._accounts.get_available_balance(sender, asset)
@@ -168,6 +187,7 @@ class CompoundExecution:
                 if self._use_keys([(instruction, records)]):
                     for record in records:
                         self._run_legs([record])
+        self._allowances.record_costs()
         return self._build_receipts()
 
     def _use_keys(self, group: list[tuple[Instruction, list[_LegRecord]]]) -> bool:
@@ -207,7 +227,9 @@ class CompoundExecution:
             (governance.controls, governance.restricted_assets, governance.admissions)
         )
         saved_pools, saved_assets = list(governance.fee_pools), list(governance.assets)
+        saved_costs = self._allowances.costs.copy()
         if not self._run_legs(self._records):
+            self._allowances.costs = saved_costs
             self._accounts.restore_accounts(saved_accounts)
             governance.fee_pools[:], governance.assets[:] = saved_pools, saved_assets
             governance.controls, governance.restricted_assets, governance.admissions = controls
@@ -220,12 +242,54 @@ class CompoundExecution:
         """Return false at the first failure. Otherwise, add the paid invoices to the table."""
         invoices: dict[bytes, EntryRequest] = {}
         for record in records:
-            record.result = self._run_leg(record, invoices)
+            record.result = self._run_within_limits(record, invoices)
             if record.result.code not in COMPLETED_CODES:
                 return False
         for request in invoices.values():
             self._context.keys.add_entry(request)
         return True
+
+    def _compute_limited_amount(self, owner: bytes, leg: Leg) -> int | None:
+        """Return what `leg` takes from `owner`, or `None` if a limited key may not sign it."""
+        if isinstance(leg, Cancel):
+            return 0
+        if isinstance(leg, Capture | Release):
+            hold = self._context.holdings.find_hold(owner, leg)
+            captured = leg.amount if isinstance(leg, Capture) else 0
+            return max(0, hold.transfer.amount - captured) if hold else 0
+        if not isinstance(leg, Transfer | PayInvoice | Hold):
+            return None
+        transfer = leg if isinstance(leg, Transfer) else leg.transfer
+        return None if transfer.recipient == owner and transfer.amount else transfer.amount
+
+    def _predict_price(self, leg: Leg) -> int:
+        if isinstance(leg, Hold):
+            return self._context.holdings.compute_notice_price(leg)
+        transfer = leg.transfer if isinstance(leg, PayInvoice) else leg
+        if isinstance(transfer, Transfer) and transfer.recipient not in self._accounts:
+            return self._governance.get_charged_fees(transfer.asset)[1]
+        return 0
+
+    def _run_within_limits(
+        self, record: _LegRecord, invoices: dict[bytes, EntryRequest]
+    ) -> LegResult:
+        sender, owner, asset = self._item.sender, record.owner, get_fee_asset(record.leg)
+        amount = 0
+        if owner in self._allowances.keys:
+            if (limited_amount := self._compute_limited_amount(owner, record.leg)) is None:
+                return LegResult(ResultCode.NOT_PERMITTED)
+            amount = limited_amount
+        costs = {sender: self._predict_price(record.leg)}
+        costs[owner] = costs.get(owner, 0) + amount
+        for account, cost in costs.items():
+            paid_fee = record.fee if account == sender else 0
+            if code := self._allowances.check_cost(account, asset, cost, paid_fee):
+                return LegResult(code)
+        result = self._run_leg(record, invoices)
+        if result.code in COMPLETED_CODES:
+            self._allowances.costs[sender, asset] += result.price
+            self._allowances.costs[owner, asset] += amount
+        return result
 
     def _run_leg(self, record: _LegRecord, invoices: dict[bytes, EntryRequest]) -> LegResult:
         context, owner, leg = self._context, record.owner, record.leg
@@ -259,6 +323,8 @@ class CompoundExecution:
             code = context.holdings.end_hold(owner, leg)
         elif isinstance(leg, SetAdmission | SetRestriction):
             code = context.holdings.set_flag(owner, leg)
+        elif isinstance(leg, SetLimitedKey):
+            code = set_limited_key(self._governance, owner, leg, context.staking.timestamp_ms)
         elif isinstance(leg, SetKeyQuota):
             code = context.keys.set_quota(owner, leg.asset, leg.quota)
         return LegResult(code)
@@ -335,6 +401,11 @@ class CompoundExecution:
                 receipt = receipt._replace(fee=0)
             if isinstance(leg, HoldingLeg):
                 receipt = receipt.with_detail(build_receipt_detail(leg, record.owner))
+            elif isinstance(leg, SetLimitedKey):
+                reference = leg.build_reference()
+                receipt = receipt.with_detail(
+                    build_transfer(leg.key, 0, leg.fee_asset, 0, reference)
+                )
             elif not isinstance(leg, Cancel | SetKeyQuota | Configure):
                 receipt = receipt.with_detail(leg.transfer if isinstance(leg, PayInvoice) else leg)
             receipts.append(receipt._replace(incoming_sequence=sequence))

@@ -4,6 +4,7 @@ from collections import Counter
 
 from .accounts import Accounts
 from .actions import Action, StakingAction, Transfer
+from .allowances import Allowances
 from .compound import Compound, get_fee_asset
 from .compound_execution import BlockContext, CompoundExecution
 from .encoding import Domain, compute_hash, encode_list, encode_u64
@@ -36,6 +37,11 @@ def _compute_completion_entry(transaction_id: bytes) -> bytes:
     return compute_hash(Domain.COMPLETION, transaction_id)[:REPLAY_PREFIX_LENGTH]
 
 
+def _compute_changeover_digest(owner: bytes) -> bytes:
+    key_id = compute_hash(Domain.KEY_ID, bytes(4) + CHANGEOVER_NAME)[:16]
+    return compute_hash(Domain.KEY_ENTRY, owner + key_id)
+
+
 class TransactionExecutor:
     def __init__(self, staking: StakingState, accounts: Accounts) -> None:
         self._staking, self._governance, self._accounts = staking, staking.governance, accounts
@@ -54,23 +60,27 @@ class TransactionExecutor:
         for second in [s for s in self._replay_buckets if s < self._staking.timestamp_ms // 1000]:
             del self._replay_buckets[second]
 
-    def _is_authorized(self, item: Transaction) -> bool:
-        if self._governance.protocol_version >= 2 and any(
-            map(has_small_order, item.list_ed25519_keys())
-        ):
-            return False
+    def _authorize_parties(self, item: Transaction) -> dict[bytes, bytes] | None:
+        """Return the limited key of each party that needs one, or `None` if `item` is skipped."""
+        version = self._governance.protocol_version
+        if version >= 2 and any(map(has_small_order, item.list_ed25519_keys())):
+            return None
         keys = {key for key, _ in item.signatures}
-        thresholds, party_keys = [], []
-        for party in item.collect_parties():
-            controls = self._governance.get_controls(party)
-            thresholds.append(controls.threshold)
-            party_keys.append(keys.intersection(controls.signer_keys or (party,)))
-        party_counts = Counter(key for signing_keys in party_keys for key in signing_keys)
+        controls = {party: self._governance.get_controls(party) for party in item.collect_parties()}
+        signers = {p: keys.intersection(it.signer_keys or (p,)) for p, it in controls.items()}
+        signer_counts = Counter(key for party_keys in signers.values() for key in party_keys)
+        party_counts = signer_counts + Counter(k for c in controls.values() for k in c.limited_keys)
         if keys - party_counts.keys():
-            return False
-        if self._governance.protocol_version >= 6:
-            party_keys = [{key for key in it if party_counts[key] == 1} for it in party_keys]
-        return all(len(it) >= count for it, count in zip(party_keys, thresholds, strict=True))
+            return None
+        limited_keys = {}
+        for party, record in controls.items():
+            count = sum(version < 6 or signer_counts[key] == 1 for key in signers[party])
+            if count < record.threshold:
+                candidates = [k for k in keys & record.limited_keys.keys() if party_counts[k] == 1]
+                if not candidates or not isinstance(item.action, Compound):
+                    return None
+                limited_keys[party] = min(candidates)
+        return limited_keys
 
     def _compute_fee(self, item: Transaction, action: Action) -> int | None:
         """Return `None` if the sender cannot or may not pay it."""
@@ -101,12 +111,18 @@ class TransactionExecutor:
         if (
             not 0 <= item.valid_until_ms - self._staking.timestamp_ms <= max_validity_ms
             or entries[0] in bucket
-            or not self._is_authorized(item)
+            or (limited_keys := self._authorize_parties(item)) is None
         ):
             return []
         if isinstance(action, Compound):
             is_due = action.previous is None or _compute_completion_entry(action.previous) in bucket
-            execution = CompoundExecution(context, item, action)
+            allowances = Allowances(self._governance, limited_keys, self._staking.timestamp_ms)
+            if allowances.has_expired_key() or any(
+                owner in limited_keys and key and key.digest == _compute_changeover_digest(owner)
+                for owner, key, _ in action.instructions
+            ):
+                return []
+            execution = CompoundExecution(context, item, action, allowances)
             digests = self._list_revoking_digests(item, action)
             is_revoked = any(digest in context.keys for digest in digests)
             if is_revoked or not (is_due and execution.charge_fees()):
@@ -157,9 +173,7 @@ class TransactionExecutor:
         digests = [] if action.unless_digest is None else [action.unless_digest]
         is_earlier_file = action.is_offline and item.salt >> 48 != CHANGEOVER_SALT_MARKER
         if is_earlier_file and self._governance.protocol_version >= 6:
-            key_id = compute_hash(Domain.KEY_ID, bytes(4) + CHANGEOVER_NAME)[:16]
-            parties = action.collect_owners() | {item.sender}
-            digests += [compute_hash(Domain.KEY_ENTRY, party + key_id) for party in parties]
+            digests += map(_compute_changeover_digest, item.collect_parties())
         return digests
 
     def _choose_salt_expiry(self, item: Transaction) -> int:

@@ -17,6 +17,7 @@ def execute_request(
     if request.kind == GovernanceKind.SET_SIGNERS:
         controls = state.open_controls(sender)
         controls.threshold, controls.signer_keys = request.value, request.keys
+        controls.limited_keys.clear()
         return ResultCode.SUCCESS
     if request.kind < GovernanceKind.MINT:
         is_authority = sender == state.authority

@@ -12,6 +12,7 @@ from .encoding import (
     encode_u64,
 )
 from .genesis import Genesis
+from .limited_keys import LimitedKey
 from .merkle import SparseTree
 from .validator_set import ValidatorSet
 
@@ -30,13 +31,16 @@ class AccountControls:
     signer_keys: tuple[bytes, ...] = ()
     frozen_assets: set[int] = field(default_factory=set)
     is_removed: bool = False
+    limited_keys: dict[bytes, LimitedKey] = field(default_factory=dict)
 
     def encode_value(self) -> bytes:
         signers = self.threshold.to_bytes() + encode_list(self.signer_keys)
+        keys = [address + key.encode() for address, key in sorted(self.limited_keys.items())]
         return (
             encode_option(signers if self.signer_keys else None)
             + encode_list(map(encode_u16, sorted(self.frozen_assets)))
-            + self.is_removed.to_bytes()
+            + (self.is_removed + 2 * bool(keys)).to_bytes()
+            + (encode_list(keys) if keys else b"")
         )
 
 

@@ -117,13 +117,18 @@ class Holdings:
             detail = hold.transfer._replace(recipient=holder, encoding=encoding)
             self.events.append(Receipt(notice_id, address, 0, 0, ResultCode.HOLD_NOTICE, detail, 0))
 
-    def end_hold(self, owner: bytes, leg: Capture | Release) -> ResultCode:
+    def find_hold(self, owner: bytes, leg: Capture | Release) -> Hold | None:
+        """Return the hold of `leg` if `owner` can end it."""
         if leg.hold_id not in self.holds:
+            return None
+        hold = self.holds[leg.hold_id][1]
+        is_match = (hold.transfer.recipient, hold.fee_asset) == (owner, leg.fee_asset)
+        return hold if is_match and hold.expiry_s >= self._time_s else None
+
+    def end_hold(self, owner: bytes, leg: Capture | Release) -> ResultCode:
+        if self.find_hold(owner, leg) is None:
             return ResultCode.UNKNOWN_HOLD
         (holder, hold), asset = self.holds[leg.hold_id], leg.fee_asset
-        is_match = (hold.transfer.recipient, hold.fee_asset) == (owner, asset)
-        if not is_match or hold.expiry_s < self._time_s:
-            return ResultCode.UNKNOWN_HOLD
         if isinstance(leg, Release):
             self._remove_hold(leg.hold_id, ResultCode.HOLD_RELEASED, hold.transfer)
             return ResultCode.RELEASED

@@ -23,6 +23,7 @@ from .governance_actions import (
     require_signer_list,
 )
 from .hold_legs import Hold
+from .limited_keys import SetLimitedKey
 from .settings import Configure, GatewayListing
 from .signatures import verify_ed25519
 
@@ -92,6 +93,13 @@ class ResultCode(IntEnum):
     RECIPIENT_NOT_ADMITTED = 62
     ADMISSION_SET = 63
     RESTRICTION_SET = 64
+    NOT_PERMITTED = 65
+    PAYMENT_LIMIT_EXCEEDED = 66
+    DAILY_LIMIT_EXCEEDED = 67
+    LIMITED_KEY_SET = 68
+    KEY_IS_SIGNER = 69
+    TOO_MANY_LIMITS = 70
+    UNKNOWN_LIMITED_KEY = 71
 
 
 def _list_named_keys(leg: Leg) -> list[bytes]:
@@ -104,7 +112,7 @@ def _list_named_keys(leg: Leg) -> list[bytes]:
         return [leg.endpoint.network_key if leg.endpoint else leg.owner]
     if isinstance(leg, Configure) and isinstance(leg.setting, GatewayListing):
         return [leg.setting.network_key] if leg.setting.is_listed else []
-    return []
+    return [leg.key] if isinstance(leg, SetLimitedKey) else []
 
 
 class Transaction(NamedTuple):
@@ -210,6 +218,8 @@ def read_transaction(reader: Reader, chain_id: bytes) -> Transaction:
         signatures = [(sender, reader.read_fixed(64))]
     is_new = is_multisignature or max_fee is not None or isinstance(action, GovernanceRequest)
     min_version = 4 if is_compound else 2 if is_new else 1
+    if isinstance(action, Compound) and isinstance(action.list_legs()[0], SetLimitedKey):
+        min_version = 6
     return Transaction(
         transaction_id, sender, salt, valid_until_ms, max_fee, action, signatures, min_version
     )

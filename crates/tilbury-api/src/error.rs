@@ -135,6 +135,7 @@ impl From<TransactionError> for ApiError {
             | TransactionError::InvalidBlockLimit(_)
             | TransactionError::InvalidElectionLimits(_)
             | TransactionError::InvalidAssetDefinition
+            | TransactionError::InvalidAssetLimits
             | TransactionError::InvalidCompound(_)
             | TransactionError::Skipped(_)
             | TransactionError::SmallOrderKey(_) => ErrorCode::InvalidTransaction,

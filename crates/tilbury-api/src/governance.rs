@@ -2,12 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 use tilbury_types::{
-    Action, Address, Amount, AssetFees, AssetId, AssetRecord, Compound, Endpoint, GovernanceAction, GovernanceState,
-    Height, Instruction, Leg, STAKING_ASSET, ScheduledLimits, Setting, SignerSet, StakingAction, Term, Transfer,
+    Action, Address, Amount, AssetFees, AssetId, AssetLimit, AssetRecord, Compound, Endpoint, GovernanceAction,
+    GovernanceState, Height, Instruction, Leg, LimitedKeyChange, STAKING_ASSET, ScheduledLimits, Setting, SignerSet,
+    StakingAction, Term, Transfer,
 };
 use utoipa::ToSchema;
 
-use crate::{AmountView, ReferenceView, format_amount};
+use crate::{AmountView, LimitedKeyView, ReferenceView, format_amount};
 
 /// The roles and the assets of the chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -87,6 +88,9 @@ pub struct ControlsView {
     /// The keys that can sign. Until the account sets others, that is its address.
     #[schema(value_type = Vec<String>)]
     pub signers: Vec<Address>,
+    /// The keys that can pay within limits.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub limited_keys: Vec<LimitedKeyView>,
     /// The codes of the assets in which the account is frozen.
     pub frozen_assets: Vec<String>,
     /// Whether the authority has removed the candidate that the account owns.
@@ -100,7 +104,7 @@ pub struct ControlsView {
     /// Each non-zero balance without its open holds.
     #[serde(default)]
     pub available: Vec<AmountView>,
-    /// Whether `held` and `available` are empty because the client's access token does not cover the account.
+    /// Whether `held`, `available` and all `limits` are empty because the client's access token does not cover the account.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub hides_amounts: bool,
     /// Whether the address has no account, so that a payment to it costs the account price.
@@ -110,6 +114,13 @@ pub struct ControlsView {
     #[serde(default)]
     #[schema(value_type = Option<u64>)]
     pub height: Option<Height>,
+}
+
+impl ControlsView {
+    /// Returns the limited key `key` of the account, if it has that.
+    pub fn find_limited_key(&self, key: &Address) -> Option<&LimitedKeyView> {
+        self.limited_keys.iter().find(|it| it.key == *key)
+    }
 }
 
 /// Returns `amount` of `asset` with its code. An asset outside `assets` is shown in base units, and says so.
@@ -159,7 +170,18 @@ pub fn describe_leg(assets: &[AssetRecord], leg: &Leg) -> String {
         Leg::SetRestriction { .. } => format!("remove the restriction of {}", get_code()),
         Leg::SetAdmission { holder, is_admitted: true, .. } => format!("admit {holder} as a holder of {}", get_code()),
         Leg::SetAdmission { holder, .. } => format!("revoke the admission of {holder} to {}", get_code()),
+        Leg::SetLimitedKey(change) => describe_key_change(assets, change),
     }
+}
+
+fn describe_key_change(assets: &[AssetRecord], LimitedKeyChange { key, limits, .. }: &LimitedKeyChange) -> String {
+    let Some(limits) = limits else { return format!("remove the limited key {key}") };
+    let describe_limit = |limit: &AssetLimit| {
+        let [payment, day] = [limit.max_payment, limit.daily_limit].map(|it| describe_amount(assets, limit.asset, it));
+        format!("{payment} per payment and {day} per day")
+    };
+    let amounts = Vec::from_iter(limits.assets.iter().map(describe_limit)).join(", and ");
+    format!("let the key {key} spend up to {amounts}, until Unix time {}", limits.expiry_s)
 }
 
 fn describe_setting(assets: &[AssetRecord], setting: Setting) -> String {

@@ -121,8 +121,7 @@ fn rejects_an_owner_key_that_the_exported_state_has_replaced() {
     let (genesis, allocations) = GenesisBuilder::new(1, 0, 1).build();
     let mut state = Ledger::from_genesis(&genesis, &allocations).unwrap().get_finalized_state().export_state();
     let signers = Some(SignerSet::new(1, vec![derive_account_key(0).get_address()]).unwrap());
-    let controls =
-        AccountControls { address: genesis.validators[0].owner, signers, frozen_assets: Vec::new(), is_removed: false };
+    let controls = AccountControls { signers, ..AccountControls::new(genesis.validators[0].owner) };
     state.initial_state.carried.as_mut().unwrap().controls.push(controls);
     let directory = tempfile::tempdir().unwrap();
     write_exported_state(&state, std::fs::File::create(directory.path().join("state.bin")).unwrap()).unwrap();

@@ -25,6 +25,7 @@ const ACTION_RESULTS = {
   quota_set: "It is a change of an asset's key quota, which succeeded.",
   configured: "It is a change of the chain's settings, which succeeded.",
   admission_set: "It is a change of a holder's admission, which succeeded.",
+  limited_key_set: "It is a change of a limited key, which succeeded.",
   restriction_set: "It is a change of an asset's restriction, which succeeded.",
   cancelled: "It is the cancellation of an order, which succeeded.",
   sponsored: "It records a fee that the sender paid for another account's transfer. That transfer has its own receipt and result.",

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tilbury_client::{QueryConfig, SubscriptionConfig};
 use tilbury_orders::{Changeover, EarlierOrders, Progress};
-use tilbury_types::Genesis;
+use tilbury_types::{Address, Genesis};
 
 use crate::signer::Signer;
 
@@ -24,6 +24,8 @@ pub struct PayerConfig {
     /// Whether [`crate::Payer::execute_rows`] signs each part once the previous one has a commit certificate, which exists a
     /// slot before a direct-child proof. It still returns only with a proof under the trusted state's own rule.
     pub continues_from_commit: bool,
+    /// The key that signs, if it can be a limited key of the account. The payer then names a limit that stops a transaction.
+    pub limited_key: Option<Address>,
     /// Settings of the requests for proofs.
     pub query: QueryConfig,
     /// Settings of the subscription to the account's receipts.
@@ -38,6 +40,7 @@ impl Default for PayerConfig {
             accepts_high_fee: false,
             accepts_key_price: false,
             continues_from_commit: false,
+            limited_key: None,
             query: QueryConfig::default(),
             subscription: SubscriptionConfig::default(),
         }

@@ -1,4 +1,4 @@
-//! Finds a freeze, a missing admission or missing funds before anything is signed.
+//! Finds a freeze, a missing admission, an unusable limited key or missing funds before anything is signed.
 //!
 //! The ledger skips a transaction whose sender it excludes, so no receipt would name the cause. The check relies on claims,
 //! and therefore refuses only if every answering gateway agrees.
@@ -9,8 +9,9 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
-use tilbury_api::{AmountView, ControlsView, format_amount, parse_amount, paths};
+use tilbury_api::{AmountView, ControlsView, LimitedKeyView, format_amount, parse_amount, paths};
 use tilbury_client::{ClientError, GatewayPool, QueryConfig, limit_response_time};
+use tilbury_orders::ReceiptSource;
 use tilbury_types::{Address, Amount, AssetId, AssetRecord, Transfer};
 use tokio::time::{Instant, timeout_at};
 
@@ -54,6 +55,20 @@ pub(crate) async fn fetch_signer_claims(
 fn find_amount(views: &[AmountView], asset: &AssetRecord) -> u64 {
     let view = views.iter().find(|view| view.asset == asset.code);
     view.and_then(|view| parse_amount(&view.value, asset.decimals).ok()).map_or(0, |amount| amount.0)
+}
+
+/// Checks that the ledger would not skip a transaction of `key` in `asset` at `time_ms`. A payment that exceeds a limit is
+/// sent, because its receipt proves that it is unpaid.
+fn check_limited_key(key: &LimitedKeyView, asset: &AssetRecord, time_ms: u64) -> Result<(), ControlError> {
+    if u64::from(key.expiry_s) < time_ms / 1000 {
+        return Err(ControlError::KeyExpired(key.key));
+    }
+    let limit = key.limits.iter().find(|limit| limit.asset == asset.code);
+    let limit = limit.ok_or_else(|| ControlError::NotPermitted(key.key, asset.code.clone()))?;
+    if parse_amount(&limit.remaining, asset.decimals).is_ok_and(|remaining| remaining < asset.fee) {
+        return Err(ControlError::DailyLimitExceeded(key.key, asset.code.clone()));
+    }
+    Ok(())
 }
 
 impl Payer {
@@ -100,7 +115,7 @@ impl Requirements {
     async fn check_account(&self, payer: &Payer, assets: &[AssetRecord], account: Address) -> Result<(), ControlError> {
         let pool = payer.get_pool();
         let first_claim = payer.0.controls.fetch_claim(pool, account).await;
-        if first_claim.is_some_and(|claim| self.check_claim(assets, account, &claim).is_ok()) {
+        if first_claim.is_some_and(|claim| self.check_claim(payer, assets, account, &claim).is_ok()) {
             return Ok(());
         }
         let path = paths::fill_path(paths::ACCOUNT_CONTROLS, account);
@@ -110,7 +125,7 @@ impl Requirements {
             claims.push(limit_response_time(CLAIM_TIMEOUT, gateway.fetch_json::<ControlsView>(&path)));
         }
         while let Some(claim) = claims.next().await {
-            match claim.map(|view| self.check_claim(assets, account, &view)) {
+            match claim.map(|view| self.check_claim(payer, assets, account, &view)) {
                 Ok(Ok(())) => return Ok(()),
                 Ok(refusal) => result = refusal,
                 Err(_) => {}
@@ -119,7 +134,15 @@ impl Requirements {
         result
     }
 
-    fn check_claim(&self, assets: &[AssetRecord], account: Address, view: &ControlsView) -> Result<(), ControlError> {
+    fn check_claim(
+        &self,
+        payer: &Payer,
+        assets: &[AssetRecord],
+        account: Address,
+        view: &ControlsView,
+    ) -> Result<(), ControlError> {
+        let own_key = payer.0.config.limited_key.filter(|_| account == payer.get_account() && !view.hides_amounts);
+        let limited_key = own_key.and_then(|key| view.find_limited_key(&key));
         for (asset, &required) in &self.amounts[&account] {
             let Some(record @ AssetRecord { code, decimals, .. }) = assets.get(usize::from(asset.0)) else { continue };
             if view.frozen_assets.contains(code) {
@@ -128,6 +151,7 @@ impl Requirements {
             if view.unadmitted_assets.contains(code) {
                 return Err(ControlError::NotAdmitted(account, code.clone()));
             }
+            limited_key.map_or(Ok(()), |key| check_limited_key(key, record, payer.get_audit().timestamp_ms))?;
             let (available, held) = (find_amount(&view.available, record), find_amount(&view.held, record));
             if required > available && !view.hides_amounts && (held > 0 || !self.checks_only_held_balances) {
                 let [required, available, held] =

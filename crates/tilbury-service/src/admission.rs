@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
@@ -19,10 +19,13 @@ use crate::error::{Result, ServiceError};
 const DURATION_BUCKETS_S: [f64; 12] = [0.01, 0.1, 0.5, 1.0, 1.5, 1.8, 2.0, 2.2, 2.5, 3.0, 5.0, 10.0];
 /// Time after which the recorder's samples are counted into their buckets, if nobody has read them.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// The `POST` routes that only read. With every `GET` route, they are what the read-only token permits.
+const READ_ONLY_PATHS: [&str; 2] = ["/v1/feed", "/v1/quote-reviews"];
 
 pub(crate) struct Admission {
     /// Comparing digests takes a time that reveals nothing of the token.
     token_digest: [u8; 32],
+    read_only_digest: Option<[u8; 32]>,
     rate_limiter: DefaultDirectRateLimiter,
     pending_permits: Semaphore,
     max_pending_count: usize,
@@ -35,6 +38,7 @@ impl Admission {
         let builder = PrometheusBuilder::new().set_buckets(&DURATION_BUCKETS_S).expect("the list is not empty");
         Self {
             token_digest: Sha256::digest(&config.token).into(),
+            read_only_digest: config.read_only_token.as_ref().map(|token| Sha256::digest(token).into()),
             rate_limiter: RateLimiter::direct(Quota::per_second(config.max_request_rate)),
             pending_permits: Semaphore::new(config.max_pending_count),
             max_pending_count: config.max_pending_count,
@@ -63,8 +67,22 @@ impl Admission {
             request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let token =
             credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token.trim());
-        if token.is_some_and(|token| Sha256::digest(token)[..] == self.token_digest) {
+        let digest: Option<[u8; 32]> = token.map(|token| Sha256::digest(token).into());
+        if digest == Some(self.token_digest) {
             return Ok(());
+        }
+        if digest.is_some() && digest == self.read_only_digest {
+            let is_read_only = match *request.method() {
+                Method::GET | Method::HEAD => true,
+                Method::POST => READ_ONLY_PATHS.contains(&request.uri().path()),
+                _ => false,
+            };
+            let message = "the token of --read-token-file permits only GET requests, feeds and reviews of quotes";
+            return if is_read_only {
+                Ok(())
+            } else {
+                Err(ServiceError::new(StatusCode::FORBIDDEN, "read_only", message))
+            };
         }
         let message = "the header `Authorization: Bearer TOKEN` must have the content of --token-file";
         Err(ServiceError::new(StatusCode::UNAUTHORIZED, "unauthorized", message))

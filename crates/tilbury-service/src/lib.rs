@@ -53,8 +53,10 @@ const MAX_BODY_SIZE: usize = 64 * 1024;
 
 /// Settings of the service.
 pub struct ServiceConfig {
-    /// The bearer token of every request.
+    /// The bearer token that permits every request.
     pub token: String,
+    /// A bearer token that permits only the requests which sign and store nothing.
+    pub read_only_token: Option<String>,
     /// Maximum number of requests per second, which is also the largest burst.
     pub max_request_rate: NonZeroU32,
     /// Maximum number of requests that wait for their answers.

@@ -354,6 +354,7 @@ async fn serve_controls(State(server): SharedServer, Path(address): Path<Address
         _ => Vec::new(),
     };
     Json(ControlsView {
+        limited_keys: Vec::new(),
         address,
         threshold: 1,
         signers: vec![address],

@@ -121,6 +121,8 @@ pub enum Domain {
     Version5Allocations = 43,
     /// The `allocations_hash` of a chain that starts with protocol version 6.
     Version6Allocations = 44,
+    /// The limits of a limited key, in the receipt that sets them.
+    KeyLimits = 45,
     /// An operator's grant of the right to sign checkpoint files.
     CheckpointDelegation = 60,
     /// An operator's grant of access to its gateways.

@@ -4,9 +4,10 @@ use alloc::boxed::Box;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::authorization::check_key;
 use crate::{
-    Address, Amount, AssetId, Capture, GovernanceAction, GovernanceRequest, Hold, HoldId, Lane, ReceiptDetail,
-    Reference, STAKING_ASSET, Setting, ShortBytes, StakingAction, TransactionError, Transfer,
+    Address, Amount, AssetId, Capture, GovernanceAction, GovernanceRequest, Hold, HoldId, Lane, LimitedKeyChange,
+    ReceiptDetail, Reference, STAKING_ASSET, Setting, ShortBytes, StakingAction, TransactionError, Transfer,
 };
 
 /// One action of an [`crate::Instruction`]. The first three variants encode as those of [`crate::Action`] do.
@@ -75,6 +76,9 @@ pub enum Leg {
         /// The new value.
         is_admitted: bool,
     },
+    /// Adds a limited key to the owner's account, or changes or removes one. It must be its transaction's only leg, and needs
+    /// protocol version 6.
+    SetLimitedKey(Box<LimitedKeyChange>),
 }
 
 impl Leg {
@@ -88,6 +92,7 @@ impl Leg {
                 *fee_asset
             }
             Self::Hold(hold) => hold.transfer.asset,
+            Self::SetLimitedKey(change) => change.fee_asset,
             Self::Capture(Capture { asset, .. })
             | Self::Release { asset, .. }
             | Self::SetRestriction { asset, .. }
@@ -107,7 +112,7 @@ impl Leg {
     pub fn get_weight(&self) -> usize {
         use GovernanceAction::{Freeze, Unfreeze};
         match self {
-            Self::Hold(_) | Self::Capture(_) | Self::Release { .. } => 16,
+            Self::Hold(_) | Self::Capture(_) | Self::Release { .. } | Self::SetLimitedKey(_) => 16,
             Self::SetAdmission { .. } => 4,
             Self::Governance(request) if matches!(request.action, Freeze(..) | Unfreeze(..)) => 4,
             _ => 1,
@@ -124,7 +129,7 @@ impl Leg {
                 use GovernanceAction::{Burn, Freeze, Mint, Unfreeze};
                 matches!(request.action, Mint(..) | Burn(..) | Freeze(..) | Unfreeze(..))
             }
-            Self::Staking(_) | Self::SetKeyQuota { .. } | Self::Configure { .. } => false,
+            Self::Staking(_) | Self::SetKeyQuota { .. } | Self::Configure { .. } | Self::SetLimitedKey(_) => false,
         }
     }
 
@@ -146,6 +151,7 @@ impl Leg {
             Self::SetAdmission { holder, is_admitted, .. } => {
                 self.build_detail(holder, Amount(0), to_label(if *is_admitted { "admit" } else { "revoke" }))
             }
+            Self::SetLimitedKey(change) => self.build_detail(&change.key, Amount(0), change.to_reference()),
         }
     }
 
@@ -181,6 +187,7 @@ impl Leg {
             Self::Governance(request) => request.action.check_structure(),
             Self::Configure { setting, .. } => setting.check_structure(),
             Self::Hold(hold) => hold.transfer.check_structure(),
+            Self::SetLimitedKey(change) => change.check_structure(),
             _ => Ok(()),
         }
     }
@@ -192,6 +199,7 @@ impl Leg {
             Self::Governance(request) => request.action.check_keys(),
             Self::Configure { setting, .. } => setting.check_keys(),
             Self::Hold(hold) => hold.transfer.check_keys(),
+            Self::SetLimitedKey(change) => check_key("limited key", &change.key.0),
             _ => Ok(()),
         }
     }

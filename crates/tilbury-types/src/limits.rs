@@ -28,3 +28,5 @@ pub const MAX_BATCH_TRANSACTION_COUNT: usize = 2048;
 pub const MIN_BLOCK_LIMIT: u32 = MAX_BATCH_TRANSACTION_COUNT as u32;
 /// The highest block limit. A block must fit in memory.
 pub const MAX_BLOCK_LIMIT: u32 = 1 << 20;
+/// Maximum number of [`crate::AssetLimit`]s of all limited keys of an account. Their record must fit in a leaf of a snapshot.
+pub const MAX_ASSET_LIMIT_COUNT: usize = 16;

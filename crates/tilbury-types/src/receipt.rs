@@ -158,12 +158,27 @@ define_result_codes! {
     ADMISSION_SET = 63, "admission_set";
     /// The asset was restricted, or its restriction was removed.
     RESTRICTION_SET = 64, "restriction_set";
+    /// A limited key has signed for the owner, and may not sign this kind of leg or use its asset.
+    NOT_PERMITTED = 65, "not_permitted";
+    /// The leg, with its fee, would cost more than a limited key's maximum per payment.
+    PAYMENT_LIMIT_EXCEEDED = 66, "payment_limit_exceeded";
+    /// The leg would cost more than the rest of a limited key's daily limit.
+    DAILY_LIMIT_EXCEEDED = 67, "daily_limit_exceeded";
+    /// A limited key was added, changed or removed.
+    LIMITED_KEY_SET = 68, "limited_key_set";
+    /// The new limited key is the account's address, or one of its signers.
+    KEY_IS_SIGNER = 69, "key_is_signer";
+    /// The account's limited keys would have more than [`crate::MAX_ASSET_LIMIT_COUNT`] limits.
+    TOO_MANY_LIMITS = 70, "too_many_limits";
+    /// The key to remove is no limited key of the account.
+    UNKNOWN_LIMITED_KEY = 71, "unknown_limited_key";
 }
 
 impl ResultCode {
     /// Returns whether the leg has taken effect. A leg that pays nobody has another code than `SUCCESS` for that.
     pub fn is_effective(self) -> bool {
-        let setting_codes = [Self::QUOTA_SET, Self::CONFIGURED, Self::ADMISSION_SET, Self::RESTRICTION_SET];
+        let setting_codes =
+            [Self::QUOTA_SET, Self::CONFIGURED, Self::ADMISSION_SET, Self::RESTRICTION_SET, Self::LIMITED_KEY_SET];
         matches!(self, Self::SUCCESS | Self::HELD | Self::CAPTURED | Self::RELEASED) || setting_codes.contains(&self)
     }
 

@@ -10,8 +10,8 @@ use crate::authorization::check_key;
 use crate::{
     Address, Amount, AssetId, Authorization, ChainId, Compound, Domain, Ed25519SecretKey, Ed25519Signature,
     GovernanceRequest, Leg, MAX_COMPOUND_SIGNATURE_COUNT, MAX_OFFLINE_VALIDITY_MS, MAX_SIGNER_COUNT, MAX_VALIDITY_MS,
-    PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, PROTOCOL_VERSION_4, StakingAction, TransactionError, TransactionId,
-    Transfer, hash_value,
+    PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, PROTOCOL_VERSION_4, PROTOCOL_VERSION_6, StakingAction, TransactionError,
+    TransactionId, Transfer, hash_value,
 };
 
 /// The byte before [`TransactionBody::offline_max_fee`]. No [`Action`] has this tag.
@@ -239,7 +239,11 @@ impl Transaction {
     /// Returns the first protocol version whose blocks can hold this transaction.
     pub fn get_min_version(&self) -> u16 {
         match (&self.body.action, self.body.offline_max_fee, &self.authorization) {
-            (Action::Compound(_), ..) => PROTOCOL_VERSION_4,
+            (Action::Compound(compound), ..) => match compound.iterate_legs().next() {
+                // Such a leg is the only one.
+                Some((_, Leg::SetLimitedKey(_))) => PROTOCOL_VERSION_6,
+                _ => PROTOCOL_VERSION_4,
+            },
             (Action::Transfer(_) | Action::Staking(_), None, Authorization::Ed25519(_)) => PROTOCOL_VERSION_1,
             _ => PROTOCOL_VERSION_2,
         }

@@ -1,7 +1,7 @@
 //! The reasons for which a transaction is refused or skipped.
 
 use crate::{
-    Address, Amount, AssetId, ElectionLimits, KeyId, Lane, MAX_BLOCK_LIMIT, MAX_COMPOUND_SIZE,
+    Address, Amount, AssetId, ElectionLimits, KeyId, Lane, MAX_ASSET_LIMIT_COUNT, MAX_BLOCK_LIMIT, MAX_COMPOUND_SIZE,
     MAX_ENDPOINT_ADDRESS_LENGTH, MAX_LANE_COUNT, MAX_LEG_COUNT, MAX_OFFLINE_VALIDITY_MS, MAX_PARTY_COUNT,
     MAX_SEAT_COUNT, MAX_SIGNER_COUNT, MAX_VALIDITY_MS, MIN_BLOCK_LIMIT, TransactionId,
 };
@@ -72,6 +72,9 @@ pub enum TransactionError {
     /// A new asset's code or precision is invalid.
     #[error("an asset must have a code of 1 to 12 uppercase letters or digits, and at most 18 decimals")]
     InvalidAssetDefinition,
+    /// The limits of a limited key are empty, too many or unordered, or repeat an asset.
+    #[error("a limited key must have limits for 1 to {MAX_ASSET_LIMIT_COUNT} distinct assets in ascending order")]
+    InvalidAssetLimits,
     /// A compound transaction is malformed.
     #[error(transparent)]
     InvalidCompound(#[from] CompoundError),
@@ -122,6 +125,24 @@ pub enum SkipReason {
         /// The number that the account requires.
         threshold: u8,
     },
+    /// A limited key has signed a transaction that is not a compound one, or that uses the changeover key.
+    #[error("a limited key can sign only compound transactions, and cannot change its account over")]
+    NotPermitted,
+    /// The limited key of a party has expired.
+    #[error("the limited key has expired at Unix time {expiry_s}")]
+    LimitedKeyExpired {
+        /// The key's last second.
+        expiry_s: u32,
+    },
+    /// The sender's limited key cannot use a fee asset.
+    #[error("the limited key has no limit for asset {0}, so it cannot use that asset")]
+    AssetWithoutLimit(AssetId),
+    /// A leg's fee in this asset exceeds the maximum per payment of the sender's limited key.
+    #[error("the fee in asset {0} exceeds the limited key's maximum per payment")]
+    FeeAbovePaymentLimit(AssetId),
+    /// The fees in this asset exceed the rest of the daily limit of the sender's limited key.
+    #[error("the fees in asset {0} exceed the rest of the limited key's daily limit")]
+    FeeAboveDailyLimit(AssetId),
     /// The issuer has frozen the sender's holding of the fee asset.
     #[error("the sender's account is frozen in asset {0}")]
     SenderFrozen(AssetId),

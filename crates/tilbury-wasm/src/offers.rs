@@ -8,10 +8,10 @@ use tilbury_offer::{HoldRequest, PaymentRequest, Quote, parse_reference_text};
 use tilbury_terminal::hold::{
     HoldProofError, compute_hold_times, compute_min_time_ms, verify_holder, verify_state_proof, verify_terms_proof,
 };
-use tilbury_types::{Address, AssetRecord, Authorization, ChainId, Ed25519Signature, HoldId, Transfer, encode};
+use tilbury_types::{Address, AssetRecord, ChainId, Ed25519Signature, HoldId, Transfer, encode};
 
 use crate::error::CallError;
-use crate::payment::{TransferFields, build_transfer, describe_transfer};
+use crate::payment::{TransferFields, build_authorization, build_transfer, describe_transfer};
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -51,6 +51,8 @@ struct Acceptance {
     customer: Address,
     deadline_s: u32,
     controls: ControlsView,
+    /// The key of `signature`, if it is not the customer's address.
+    signer: Option<Address>,
     signature: Option<Ed25519Signature>,
 }
 
@@ -121,7 +123,7 @@ pub(crate) fn describe_quote(chain_id: ChainId, assets: &[AssetRecord], input: &
 
 /// As [`crate::payment::build_payment`], for the customer of a quote.
 pub(crate) fn build_exchange(chain_id: ChainId, assets: &[AssetRecord], input: &[u8]) -> Result<Value, CallError> {
-    let Acceptance { quote, customer, deadline_s, controls, signature } = parse_json(input)?;
+    let Acceptance { quote, customer, deadline_s, controls, signer, signature } = parse_json(input)?;
     let quote: Quote = parse_json(quote.as_bytes())?;
     let checks = quote.check_customer(chain_id, customer).and_then(|()| quote.check_dealer(&controls));
     checks.map_err(CallError::from_input)?;
@@ -129,11 +131,12 @@ pub(crate) fn build_exchange(chain_id: ChainId, assets: &[AssetRecord], input: &
         return Err(CallError::from_input(tilbury_offer::QuoteError::OtherKey));
     }
     let (id, terms) = (quote.compute_id(), quote.get_terms());
+    let authorization = signature.map(|it| build_authorization(customer, signer.unwrap_or(customer), it));
     Ok(json!({
         "id": quote.list_receipt_ids()[usize::from(terms.payout.is_some())],
         "transfer": describe_transfer(assets, &terms.payment),
         "witness": { "id": id.to_receipt_id(quote.get_witness_position()), "body": hex::encode(encode(&quote.build_body())) },
         "message": id.to_message().as_slice(),
-        "transaction": signature.map(|it| hex::encode(encode(&quote.build_transaction(Authorization::Ed25519(it))))),
+        "transaction": authorization.map(|it| hex::encode(encode(&quote.build_transaction(it)))),
     }))
 }

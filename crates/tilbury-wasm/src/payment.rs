@@ -21,6 +21,8 @@ struct PaymentFields {
     salt: u64,
     valid_until_ms: u64,
     key: Option<KeyFields>,
+    /// The key of `signature`, if it is not the sender's address.
+    signer: Option<Address>,
     signature: Option<Ed25519Signature>,
 }
 
@@ -61,6 +63,15 @@ pub(crate) fn describe_transfer(assets: &[AssetRecord], transfer: &Transfer) -> 
     })
 }
 
+/// Returns the authorization of `account` by the `signature` of the key `signer`.
+pub(crate) fn build_authorization(account: Address, signer: Address, signature: Ed25519Signature) -> Authorization {
+    if signer == account {
+        Authorization::Ed25519(signature)
+    } else {
+        Authorization::Multisignature(vec![(signer, signature)])
+    }
+}
+
 /// Returns the text form of the public key `input`.
 pub(crate) fn format_address(input: &[u8]) -> Result<Value, CallError> {
     Ok(json!(decode::<Address>(input).map_err(|_| CallError::from_input("publicKey must have 32 bytes"))?))
@@ -83,15 +94,18 @@ pub(crate) fn build_payment(chain_id: &ChainId, assets: &[AssetRecord], input: &
         hash_lock,
         request_expiry_s,
     });
+    let signer = fields.signer.unwrap_or(fields.sender);
     let action = match (&hold, key) {
         (Some(hold), _) => Compound::new(key, vec![hold.clone().into()]).into(),
-        (None, Some(_)) => Compound::new(key, vec![Leg::Transfer(transfer)]).into(),
-        (None, None) => Action::Transfer(transfer),
+        (None, None) if signer == fields.sender => Action::Transfer(transfer),
+        // A limited key signs only compound transactions.
+        (None, _) => Compound::new(key, vec![Leg::Transfer(transfer)]).into(),
     };
     let body = TransactionBody::new(chain_id, fields.sender, fields.salt, fields.valid_until_ms, action);
     body.check_structure(chain_id).and_then(|()| body.check_keys()).map_err(CallError::from_input)?;
     let id = body.compute_id(chain_id);
-    let transaction = fields.signature.map(|it| Transaction { body, authorization: Authorization::Ed25519(it) });
+    let transaction =
+        fields.signature.map(|it| Transaction { body, authorization: build_authorization(fields.sender, signer, it) });
     let receipt_id = key.map_or(id, |key| {
         let prefix = key.id.compute_receipt_prefix(chain_id, &fields.sender);
         KeyedReceiptId { prefix, deadline_s: key.deadline_s, leg_count: 1, leg_index: 0 }.to_id()

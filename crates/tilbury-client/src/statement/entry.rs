@@ -73,6 +73,8 @@ impl<'a> StatementEntry<'a> {
             ResultCode::QUOTA_SET | ResultCode::INVALID_QUOTA => EntryKind::Governance,
             ResultCode::CONFIGURED | ResultCode::INVALID_SETTING => EntryKind::Governance,
             ResultCode::ADMISSION_SET | ResultCode::RESTRICTION_SET => EntryKind::Governance,
+            ResultCode::LIMITED_KEY_SET | ResultCode::KEY_IS_SIGNER => EntryKind::Governance,
+            ResultCode::TOO_MANY_LIMITS | ResultCode::UNKNOWN_LIMITED_KEY => EntryKind::Governance,
             code if code.is_refusal() => EntryKind::Refused,
             _ => kind,
         };

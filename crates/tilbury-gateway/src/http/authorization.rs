@@ -137,7 +137,8 @@ async fn hide_amounts(grant: &VerifiedGrant, response: Response) -> Result<Respo
         return Ok(response);
     }
     let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.map_err(Failure::new_internal)?;
-    let view = serde_json::from_slice(&body).map_err(|_| grant.forbid_action("read this account"))?;
+    let mut view: ControlsView = serde_json::from_slice(&body).map_err(|_| grant.forbid_action("read this account"))?;
+    view.limited_keys.iter_mut().for_each(|key| key.limits.clear());
     Ok(Json(ControlsView { held: Vec::new(), available: Vec::new(), hides_amounts: true, ..view }).into_response())
 }
 

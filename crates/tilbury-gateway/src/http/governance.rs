@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::Extension;
-use tilbury_api::{AmountView, ControlsView, ErrorCode, GovernanceView, paths};
-use tilbury_ledger::{AccountControls, FinalizedState};
+use tilbury_api::{AmountView, ControlsView, ErrorCode, GovernanceView, LimitView, LimitedKeyView, paths};
+use tilbury_ledger::{AccountControls, AssetBudget, FinalizedState, LimitedKey};
 use tilbury_types::{Address, Amount, AssetId, FinalityProof, GovernanceProof, HeaderProof, Proof};
 
 use super::request::Path;
@@ -26,7 +26,13 @@ pub(super) async fn get_governance(Extension(state): NodeState) -> Result<Json<G
     Ok(Json(GovernanceView::new(ledger.get_header().height, ledger.get_governance())))
 }
 
-/// Returns the signers, freezes, missing admissions and held amounts of an account.
+fn to_key_view(ledger: &FinalizedState, LimitedKey { key, expiry_s, budgets }: &LimitedKey) -> LimitedKeyView {
+    let (assets, time_ms) = (&ledger.get_governance().assets, ledger.get_time_ms());
+    let to_view = |budget: &AssetBudget| LimitView::new(assets, &budget.limit, budget.sum_costs(time_ms));
+    LimitedKeyView { key: *key, expiry_s: *expiry_s, limits: budgets.iter().map(to_view).collect() }
+}
+
+/// Returns the signers, limited keys, freezes, missing admissions and held amounts of an account.
 #[utoipa::path(get, path = paths::ACCOUNT_CONTROLS, tag = "chain", params(("address" = String, Path)),
     responses((status = 200, description = "The account's controls", body = ControlsView)))]
 pub(super) async fn get_controls(
@@ -34,7 +40,8 @@ pub(super) async fn get_controls(
     Path(address): Path<Address>,
 ) -> Result<Json<ControlsView>> {
     let (ledger, _) = get_proven_state(&state)?;
-    let AccountControls { signers, frozen_assets, is_removed, .. } = ledger.get_account_controls(&address);
+    let AccountControls { signers, frozen_assets, is_removed, limited_keys, .. } =
+        ledger.get_account_controls(&address);
     let (threshold, signers) = signers.map_or((1, vec![address]), |signers| (signers.threshold, signers.keys));
     let get_code = |asset: AssetId| AmountView::new(&ledger.get_governance().assets, asset, Amount(0)).asset;
     let frozen_assets = frozen_assets.into_iter().map(get_code).collect();
@@ -49,6 +56,7 @@ pub(super) async fn get_controls(
         address,
         threshold,
         signers,
+        limited_keys: limited_keys.iter().map(|key| to_key_view(&ledger, key)).collect(),
         frozen_assets,
         is_removed,
         unadmitted_assets,

@@ -142,6 +142,7 @@ impl OpenBlock {
         self.execute_batches(parent, batches, 1);
         let Self { mut executor, applied_operations, mut receipt_runs, receipt_tree, .. } = self;
         executor.governance.holdings.commit_changes();
+        executor.governance.commit_costs(executor.time_ms);
         let rewards =
             executor.staking.settle_block(header, attestations, &mut executor.fee_pools, &executor.governance);
         executor.pay_rewards(parent.staking.get_open_term(), rewards, header.get_rules().has_reward_receipts);

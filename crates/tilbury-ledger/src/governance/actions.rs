@@ -22,7 +22,11 @@ impl Governance {
         self.check_role(action, &sender.address)?;
         match *action {
             GovernanceAction::SetSigners(ref signers) => {
-                self.update_controls(sender.address, |controls| controls.signers = Some(signers.clone()));
+                self.update_controls(sender.address, |controls| {
+                    controls.signers = Some(signers.clone());
+                    // A stolen signer can have added one, which would otherwise outlast its replacement.
+                    controls.limited_keys.clear();
+                });
             }
             GovernanceAction::SetAuthority(authority) => self.modify_state().authority = authority,
             GovernanceAction::SetBlockLimit(limit) => self.modify_state().block_limit = limit,

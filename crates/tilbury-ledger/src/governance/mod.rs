@@ -7,16 +7,21 @@ mod charges;
 mod compound_charges;
 mod fee_caps;
 mod key_quotas;
+mod limited_keys;
 mod versions;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tilbury_types::{Address, Amount, BlsPublicKey, Genesis, GovernanceState, PROTOCOL_VERSION_2, ProtocolRules};
+use tilbury_types::{
+    Address, Amount, AssetId, BlsPublicKey, Genesis, GovernanceState, PROTOCOL_VERSION_2, ProtocolRules,
+};
 
 pub(crate) use self::charges::FeeTerms;
 pub(crate) use self::compound_charges::CompoundFees;
 pub(crate) use self::fee_caps::FeeCaps;
 pub(crate) use self::key_quotas::KeyQuotas;
+pub(crate) use self::limited_keys::Allowance;
 use crate::holdings::Holdings;
 use crate::state::accounts::PathPrefix;
 use crate::state::tree::Tree;
@@ -35,6 +40,8 @@ pub(crate) struct Governance {
     pub(crate) fee_caps: FeeCaps,
     pub(crate) key_quotas: KeyQuotas,
     pub(crate) holdings: Holdings,
+    /// What limited keys have spent since [`Self::commit_costs`], by account and then by key and asset. It is empty between blocks.
+    pub(crate) block_costs: BTreeMap<Address, BTreeMap<(Address, AssetId), Amount>>,
 }
 
 impl Governance {
@@ -61,6 +68,7 @@ impl Governance {
             fee_caps: FeeCaps::new(),
             key_quotas: KeyQuotas::default(),
             holdings: Holdings::default(),
+            block_costs: BTreeMap::new(),
         }
     }
 

@@ -39,6 +39,11 @@ impl FinalizedState {
         &self.state.header
     }
 
+    /// Returns the timestamp of the finalized block.
+    pub fn get_time_ms(&self) -> u64 {
+        self.state.get_time_ms()
+    }
+
     /// Returns the number of accounts.
     pub fn count_accounts(&self) -> u64 {
         self.state.accounts.get_digest().leaf_count

@@ -81,6 +81,7 @@ pub(crate) fn read_state(
     )?;
     let governance = match extension {
         Some(Version2Summary { controls, signalling_keys, governance, fee_caps, keys, .. }) => Governance {
+            block_costs: Default::default(),
             state: governance,
             controls: reader.read_tree("account controls", controls)?,
             holdings: match &keys {

@@ -8,6 +8,7 @@ mod forks;
 mod genesis;
 mod governance;
 mod governance_properties;
+mod limited_keys;
 mod operations;
 mod parts;
 mod properties;

@@ -234,27 +234,29 @@ impl Quote {
         }
     }
 
-    /// Checks that the quote's own signatures authorize a dealer with `threshold` and `signers`. A key signs for every party
+    /// Checks that the quote's own signatures authorize a dealer with `controls`. A key signs for every party
     /// whose signer it is, so the customer's could otherwise complete the authorization of a shared account.
     ///
     /// # Errors
     /// Returns [`QuoteError::InvalidQuote`].
-    pub fn check_dealer(&self, ControlsView { threshold, signers, .. }: &ControlsView) -> Result<(), QuoteError> {
-        let is_authorized =
+    pub fn check_dealer(&self, controls: &ControlsView) -> Result<(), QuoteError> {
+        let ControlsView { threshold, signers, .. } = controls;
+        let has_threshold =
             self.signatures.len() >= (*threshold).into() && self.signatures.keys().all(|key| signers.contains(key));
-        check_condition(is_authorized, "its signatures do not authorize the dealer's account")
+        let has_limited_key = self.signatures.keys().all(|key| controls.find_limited_key(key).is_some());
+        check_condition(has_threshold || has_limited_key, "its signatures do not authorize the dealer's account")
     }
 
-    /// Checks that none of the quote's signatures counts for a customer with `signers`, because the dealer has agreed to no
+    /// Checks that none of the quote's signatures counts for a customer with `controls`, because the dealer has agreed to no
     /// payment from that account.
     ///
     /// # Errors
     /// Returns [`QuoteError::InvalidQuote`].
-    pub fn check_customer_signers(&self, ControlsView { signers, .. }: &ControlsView) -> Result<(), QuoteError> {
+    pub fn check_customer_signers(&self, controls: &ControlsView) -> Result<(), QuoteError> {
         self.signatures.keys().try_for_each(|key| {
             let cause =
                 format!("the dealer's key {key} is a signer of the customer, so it would approve the payment too");
-            check_condition(!signers.contains(key), cause)
+            check_condition(!controls.signers.contains(key) && controls.find_limited_key(key).is_none(), cause)
         })
     }
 

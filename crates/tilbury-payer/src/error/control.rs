@@ -12,6 +12,15 @@ pub enum ControlError {
     /// The asset with this code is restricted, and the account is not admitted.
     #[error("{1} is restricted, and its issuer has not admitted account {0}")]
     NotAdmitted(Address, String),
+    /// The payer's limited key has expired.
+    #[error("the limited key {0} has expired")]
+    KeyExpired(Address),
+    /// The payer's limited key cannot use the asset with this code.
+    #[error("not_permitted: the limited key {0} has no limit for {1}, so it cannot use that asset")]
+    NotPermitted(Address, String),
+    /// The payer's limited key cannot pay one fee in the asset with this code.
+    #[error("daily_limit_exceeded: the limited key {0} has too little {1} left to pay the fee")]
+    DailyLimitExceeded(Address, String),
     /// The account's balance without its holds is too low.
     #[error(
         "insufficient_funds: account {account} needs {required} {asset_code}, but {available} is available and {held} is held"

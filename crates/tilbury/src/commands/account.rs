@@ -6,9 +6,10 @@ use tilbury_types::{Address, GovernanceAction, SignerSet};
 
 use super::authority::RequestArguments;
 use super::client_arguments::{GatewayArguments, create_runtime};
+use super::limited_key;
 use crate::output::Output;
 
-/// Share an account among several keys, show who can sign for it, or take it over from release 0.5.0.
+/// Share an account among several keys, add a key with limits, show who can sign for it, or take it over from release 0.5.0.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tilbury account show til1... --gateway http://127.0.0.1:7402")]
 pub(crate) struct Arguments {
@@ -18,7 +19,7 @@ pub(crate) struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Show an account's signers, freezes and missing admissions, as one gateway reports them. They are not verified.
+    /// Show an account's signers, limited keys, freezes and missing admissions, as one gateway reports them. They are not verified.
     #[command(after_help = "Example:\n  tilbury account show til1... --gateway http://127.0.0.1:7402")]
     Show {
         /// The account.
@@ -27,6 +28,7 @@ enum Command {
         gateways: GatewayArguments,
     },
     /// Replace the keys that sign for the account. It keeps its address, whose own key has no right unless it is listed.
+    /// It also removes every limited key.
     #[command(after_help = "Example:
   tilbury account set-signers --threshold 2 --signer til1...,til1...,til1... \\
       --genesis genesis.json --gateway http://127.0.0.1:7402 --key treasury.key")]
@@ -40,6 +42,18 @@ enum Command {
         #[command(flatten)]
         request: Box<RequestArguments>,
     },
+    /// Add a key that can only pay, within limits that the ledger enforces. For an existing key, it replaces the limits.
+    #[command(after_help = "Example:
+  tilbury account add-key til1... --limit USD:500:10000 --until 2027-04-01 --fee-asset USD \\
+      --genesis genesis.json --gateway http://127.0.0.1:7402 --key treasury.key
+
+To pay with that key, pass it as --key, and the account's address as --account.")]
+    AddKey(Box<limited_key::AddArguments>),
+    /// Remove a limited key. The holds that it has placed stay open.
+    #[command(after_help = "Example:
+  tilbury account remove-key til1... --fee-asset USD \\
+      --genesis genesis.json --gateway http://127.0.0.1:7402 --key treasury.key")]
+    RemoveKey(Box<limited_key::RemoveArguments>),
     /// Revoke the signed files of releases up to 0.5.0, and list the IDs that they have used, so that no payer repeats one.
     /// An account needs this once, before it pays under a name, unless its chain has started with protocol version 6.
     #[command(after_help = "Example:
@@ -54,6 +68,7 @@ fn print_controls(address: Address, gateways: &GatewayArguments, output: Output)
         create_runtime()?.block_on(fetch_claim(gateways.create_pool()?, &path, QueryConfig::default()))?;
     let mut text = format!("{} of these keys must sign:", view.threshold);
     text.extend(view.signers.iter().map(|signer| format!("\n  {signer}")));
+    text.extend(view.limited_keys.iter().map(limited_key::describe_key));
     text.extend(view.frozen_assets.iter().map(|code| format!("\nfrozen in {}", code.escape_debug())));
     text.extend(view.unadmitted_assets.iter().map(|code| format!("\nnot admitted to {}", code.escape_debug())));
     text += if view.is_removed { "\nremoved from the candidates" } else { "" };
@@ -63,6 +78,8 @@ fn print_controls(address: Address, gateways: &GatewayArguments, output: Output)
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     match arguments.command {
         Command::Show { address, gateways } => print_controls(address, &gateways, output),
+        Command::AddKey(arguments) => limited_key::add_key(&arguments, output),
+        Command::RemoveKey(arguments) => limited_key::remove_key(&arguments, output),
         Command::ChangeOver(arguments) => super::changeover::change_over(&arguments, output),
         Command::SetSigners { threshold, signers, request } => {
             request.execute_request(GovernanceAction::SetSigners(SignerSet::new(threshold, signers)?), output)

@@ -41,6 +41,11 @@ impl AccountKey {
     }
 }
 
+/// Returns the address of the only one of `keys`. A limited key signs alone.
+pub(super) fn find_only_address(keys: &[Arc<AccountKey>]) -> Option<Address> {
+    if let [key] = keys { Some(key.get_address()) } else { None }
+}
+
 /// Returns the signer for `account` that uses every one of `keys`.
 pub(super) fn build_signer(account: Address, keys: Vec<Arc<AccountKey>>) -> Signer {
     if let [key] = &keys[..]

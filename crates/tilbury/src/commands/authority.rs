@@ -33,7 +33,7 @@ pub(super) struct RequestArguments {
     #[arg(long, value_name = "CODE")]
     fee_asset: Option<String>,
     #[command(flatten)]
-    sender: SenderArguments,
+    pub(super) sender: SenderArguments,
 }
 
 #[derive(clap::Args)]
@@ -174,7 +174,7 @@ impl RequestArguments {
         self.sender.execute_action(output, |_, assets, _| self.build_setting(assets, setting))
     }
 
-    fn select_fee_asset(&self, assets: &AssetList) -> anyhow::Result<AssetId> {
+    pub(super) fn select_fee_asset(&self, assets: &AssetList) -> anyhow::Result<AssetId> {
         self.fee_asset.as_deref().map_or(Ok(STAKING_ASSET), |code| assets.require_asset(Some(code)))
     }
 

@@ -37,6 +37,7 @@ mod issuer;
 mod key;
 mod lane;
 mod light;
+mod limited_key;
 mod metrics_arguments;
 mod node;
 mod operator_arguments;

@@ -99,9 +99,12 @@ impl PayerArguments {
         let path = paths::fill_path(paths::ACCOUNT_CONTROLS, account);
         let select_signers = || {
             let claim = runtime.block_on(fetch_claim(pool.clone(), &path, QueryConfig::default()));
-            let Ok(ControlsView { threshold, signers, .. }) = claim else { return Ok(keys.to_vec()) };
+            let Ok(ControlsView { threshold, signers, limited_keys, .. }) = claim else { return Ok(keys.to_vec()) };
             let (present, absent): (Vec<_>, Vec<_>) = signers.iter().partition(|signer| keys.contains(signer));
             if present.len() < threshold.into() {
+                if let Some(limited_key) = limited_keys.iter().find(|it| keys.contains(&it.key)) {
+                    return Ok(vec![limited_key.key]);
+                }
                 let absent: Vec<_> = absent.iter().map(Address::to_string).collect();
                 bail!(
                     "account {account} needs {threshold} of its signers, but signature_count is {}; these have not signed: {}",

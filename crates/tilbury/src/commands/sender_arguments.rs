@@ -14,7 +14,7 @@ use tilbury_payer::{
 };
 use tilbury_types::{Address, Genesis, Leg};
 
-use super::account_key::{AccountKey, build_signer};
+use super::account_key::{AccountKey, build_signer, find_only_address};
 use super::assets::AssetList;
 use super::client_arguments::create_runtime;
 use super::governance::Demand;
@@ -34,7 +34,8 @@ const MAX_VALIDITY_S: u64 = tilbury_types::MAX_VALIDITY_MS / 1000 - 60;
 pub(super) struct SenderArguments {
     #[command(flatten)]
     pub(super) payer: PayerArguments,
-    /// An account key: a file, or a pkcs11: URI. Repeat it for each signer of a shared --account.
+    /// An account key: a file, or a pkcs11: URI. Repeat it for each signer of a shared --account. A limited key
+    /// needs --account too.
     #[arg(long = "key", value_name = "FILE", required_unless_present = "unsigned")]
     pub(super) keys: Vec<PathBuf>,
     /// The sender. The default is the address of the only --key.
@@ -251,6 +252,7 @@ impl Sender<'_> {
         let refusals = [signer_refusal, self.refusal.clone(), self.history_gap.clone()];
         let key_path = if let [path] = &self.arguments.keys[..] { Some(path.as_path()) } else { None };
         let refusal = refusals.into_iter().flatten().next();
+        let config = PayerConfig { limited_key: find_only_address(self.open_keys()?), ..config };
         let run = PayerRun { genesis: &self.genesis, signer, key_path, config, refusal, effect };
         let use_payer = async |payer: &Payer| use_payer(payer).await.map_err(|error| self.restore_cause(error));
         create_runtime()?.block_on(self.arguments.payer.run_payer(run, self.output, use_payer))

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use tilbury_types::{Address, ProtocolRules};
 use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
 
-use super::account_key::{AccountKey, build_signer};
+use super::account_key::{AccountKey, build_signer, find_only_address};
 use super::bank_arguments::BankArguments;
 use super::changeover_arguments::ChangeoverArguments;
 use super::consumer::watch_signals;
@@ -39,6 +39,7 @@ pub(crate) struct Arguments {
     #[command(flatten)]
     chain: ChainArguments,
     /// An account key: a file, or a pkcs11: URI. Repeat it for each required signer of a shared --account.
+    /// Prefer a limited key of --account, from `tilbury account add-key`.
     #[arg(long = "key", value_name = "FILE", required = true)]
     keys: Vec<PathBuf>,
     /// The account that pays. The default is the address of the only --key.
@@ -50,6 +51,9 @@ pub(crate) struct Arguments {
     /// The private file with the bearer token of every request, such as from `openssl rand -hex 32`.
     #[arg(long, value_name = "FILE")]
     token_file: PathBuf,
+    /// The private file with a second bearer token, which can only read: GET requests, feeds and reviews of quotes.
+    #[arg(long, value_name = "FILE")]
+    read_token_file: Option<PathBuf>,
     /// The time after which a request without a proven outcome gets status 504.
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=3600))]
     timeout_s: u64,
@@ -78,10 +82,19 @@ fn bind_socket(address: SocketAddr) -> anyhow::Result<TcpSocket> {
     Ok(socket)
 }
 
-pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let token = tilbury_keys::read_secret_file(&arguments.token_file).context("cannot read --token-file")?;
+/// Returns the token in the file `path`, the value of `option`.
+fn read_token(option: &str, path: &Path) -> anyhow::Result<String> {
+    let token = tilbury_keys::read_secret_file(path).with_context(|| format!("cannot read {option}"))?;
     let is_valid_token = token.len() >= MIN_TOKEN_LENGTH && token.bytes().all(|byte| byte.is_ascii_graphic());
-    ensure!(is_valid_token, "--token-file must hold at least {MIN_TOKEN_LENGTH} ASCII characters, without spaces");
+    ensure!(is_valid_token, "{option} must hold at least {MIN_TOKEN_LENGTH} ASCII characters, without spaces");
+    Ok(token)
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let token = read_token("--token-file", &arguments.token_file)?;
+    let read_only_token =
+        arguments.read_token_file.as_ref().map(|it| read_token("--read-token-file", it)).transpose()?;
+    ensure!(read_only_token.as_ref() != Some(&token), "--read-token-file must hold another token than --token-file");
     let keys: Vec<_> =
         arguments.keys.iter().map(|name| AccountKey::open(name).map(Arc::new)).collect::<Result<_, _>>()?;
     let account = match (arguments.account, &keys[..]) {
@@ -94,6 +107,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     let state = arguments.chain.trust.load_state(&genesis, &pool)?;
     let service_config = ServiceConfig {
         token,
+        read_only_token,
         max_request_rate: arguments.max_rate,
         max_pending_count: arguments.max_pending.get() as usize,
         timeout: Duration::from_secs(arguments.timeout_s),
@@ -101,6 +115,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     let payer_config = PayerConfig {
         accepts_high_fee: arguments.accept_high_fee,
         accepts_key_price: arguments.accept_key_price,
+        limited_key: find_only_address(&keys),
         ..PayerConfig::default()
     };
     let key_path = if let [path] = &arguments.keys[..] { Some(path.as_path()) } else { None };

@@ -4,6 +4,7 @@ mod environment;
 mod fees;
 mod history;
 mod known_issues;
+mod limited_keys;
 mod missing_receipts;
 mod order_table;
 mod outcomes;

@@ -103,3 +103,8 @@ fn version_5_chain_vectors_are_unchanged() {
 fn version_6_chain_vectors_are_unchanged() {
     assert_matches_file("chain-version-6.json", &chain::build_vectors(&version_6::run_vector_scenario()));
 }
+
+#[test]
+fn limited_key_vectors_are_unchanged() {
+    assert_matches_file("chain-limited-keys.json", &chain::build_vectors(&crate::limited_keys::run_vector_scenario()));
+}

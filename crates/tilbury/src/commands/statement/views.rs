@@ -62,6 +62,7 @@ fn describe_event(assets: &[AssetRecord], receipt: &Receipt, transfer: &Transfer
         ResultCode::HOLD_RELEASED | ResultCode::HOLD_EXPIRED => format!("{} no longer held", format_amount()),
         ResultCode::CAPTURED => format!("capture of {}", format_amount()),
         ResultCode::RELEASED => "release of the hold".into(),
+        ResultCode::LIMITED_KEY_SET => format!("change of the limited key {}", transfer.recipient),
         ResultCode::ADMISSION_SET | ResultCode::RESTRICTION_SET => {
             describe_leg(assets, &Leg::from_issuer_detail(&receipt.detail)?)
         }
