@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use tokio::time::Instant;
 
-use crate::limits::COALESCING_INTERVAL;
+use crate::limits::{COALESCING_INTERVAL, MIN_BUSY_FRAME_SIZE};
 
 /// Time after a sync message or a large frame during which the thread does not sleep.
 const BUSY_DURATION: Duration = Duration::from_secs(1);
@@ -42,6 +42,13 @@ impl WakeupCoalescer {
     /// Records traffic whose throughput a sleep would limit.
     pub(crate) fn record_busy_traffic(&self) {
         self.state.lock().busy_end_time = Some(Instant::now() + BUSY_DURATION);
+    }
+
+    /// Records a message of `size` bytes that travels as segments.
+    pub(crate) fn record_message_size(&self, size: usize) {
+        if size >= MIN_BUSY_FRAME_SIZE {
+            self.record_busy_traffic();
+        }
     }
 
     /// Ends the current call of [`Self::sleep_if_idle`].

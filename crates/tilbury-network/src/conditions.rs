@@ -72,6 +72,13 @@ impl FaultInjector {
         self.conditions.borrow().blocked_peers.contains(peer)
     }
 
+    /// Returns whether a datagram to `peer` may be lost or queued.
+    pub(crate) fn affects_datagrams(&self, peer: &NetworkKey) -> bool {
+        self.is_blocked(peer)
+            || self.get_rate_limit(Direction::Upload).is_some()
+            || self.conditions.borrow().datagram_loss_percent > 0
+    }
+
     pub(crate) async fn wait_until_unblocked(&self, peer: &NetworkKey) {
         if self.is_blocked(peer) {
             // The wait cannot fail, because `self` holds the sender.

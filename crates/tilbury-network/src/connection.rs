@@ -18,17 +18,11 @@ use crate::session::Session;
 use crate::shared::{ENDPOINT_EXCHANGE_INTERVAL, Shared};
 use crate::shared_stream::{MonitoredStream, SharedStream};
 use crate::tls::Stream;
-use crate::warm_up::warm_up_connection;
 
 /// Starts transferring frames on `streams`, which are in the order of [`Route::ALL`].
 pub(crate) fn start_session(shared: &Arc<Shared>, session: &Arc<Session>, streams: Vec<Stream>) {
     for (route, stream) in Route::ALL.into_iter().zip(streams) {
         tokio::spawn(run_connection(shared.clone(), session.clone(), route, stream));
-    }
-    if session.peer_version.decodes_version_6_messages() && session.restriction.is_none() {
-        tokio::spawn(
-            session.closed.clone().run_until_cancelled_owned(warm_up_connection(shared.clone(), session.clone())),
-        );
     }
 }
 
@@ -37,6 +31,7 @@ async fn run_connection(shared: Arc<Shared>, session: Arc<Session>, route: Route
     let input = SharedStream(Arc::new(Mutex::new(MonitoredStream::new(stream))));
     let output = input.clone();
     *session.streams[route as usize].lock() = Arc::downgrade(&input.0);
+    session.update_path_properties();
     // Each direction has its own task, so that a frame polls neither the other direction nor the cancellation.
     let mut tasks = JoinSet::new();
     let (task_shared, task_session) = (shared.clone(), session.clone());
@@ -110,10 +105,9 @@ async fn read_frames(
             FrameKind::Pong => {
                 let clock_difference_ms = decode::<i64>(&frame.payload)?.saturating_sub(shared.faults.read_clock_ms());
                 session.ping.lock().record_pong(frame.id, clock_difference_ms, now);
+                session.update_path_properties();
             }
-            FrameKind::Padding => session.send_frame(Route::Consensus, Frame::new_empty(FrameKind::PaddingReceived, 0)),
-            FrameKind::PaddingReceived => session.padding_received.notify_one(),
-            FrameKind::Duplicate if !session.path.lock().reassembler.mark_delivered(frame.id) => {}
+            FrameKind::Duplicate if !session.mark_delivered(route, frame.id) => {}
             FrameKind::Message | FrameKind::Duplicate => {
                 let size = frame.payload.len();
                 let permit = match session.budget.try_acquire(route, size) {

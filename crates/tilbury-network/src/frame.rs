@@ -7,8 +7,8 @@ use tilbury_types::Priority;
 use crate::error::ConnectionError;
 use crate::limits::{
     BULK_LIMITS, CONSENSUS_LIMITS, ConnectionLimits, MAX_ADDRESS_LENGTH, MAX_BULK_MESSAGE_SIZE,
-    MAX_CONSENSUS_MESSAGE_SIZE, MAX_DATAGRAM_MESSAGE_SIZE, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_SYNC_MESSAGE_SIZE,
-    MIN_BUSY_FRAME_SIZE, SYNC_LIMITS,
+    MAX_CONSENSUS_MESSAGE_SIZE, MAX_DATAGRAM_MESSAGE_SIZE, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_SEGMENTED_MESSAGE_SIZE,
+    MAX_SYNC_MESSAGE_SIZE, MIN_BUSY_FRAME_SIZE, SYNC_LIMITS,
 };
 
 pub(crate) const FRAME_HEADER_SIZE: usize = 9;
@@ -54,23 +54,20 @@ pub(crate) enum FrameKind {
     Message,
     /// A `Vec<Endpoint>`: the addresses that the sender's peers advertise.
     Endpoints,
-    /// A consensus message that also travels as datagrams with the same ID.
+    /// A message that also travels with the same ID as shards, if it is a consensus message, or else as segments.
     Duplicate,
-    /// Bytes that only grow the connection's windows. Peers before protocol version 6 get neither this kind nor the next.
-    Padding,
-    /// Answers a `Padding`.
-    PaddingReceived,
 }
 
 impl FrameKind {
     /// Returns whether a frame of this kind with a payload of `size` bytes may travel on `route`.
     pub(crate) fn is_allowed(self, route: Route, size: usize) -> bool {
         match (self, route) {
-            (Self::Heartbeat, _) | (Self::Ping | Self::PaddingReceived, Route::Consensus) => size == 0,
+            (Self::Heartbeat, _) | (Self::Ping, Route::Consensus) => size == 0,
             (Self::Pong, Route::Consensus) => size == size_of::<i64>(),
             (Self::Message, Route::Consensus) => size <= MAX_CONSENSUS_MESSAGE_SIZE,
-            (Self::Message | Self::Padding, Route::Bulk) => size <= MAX_BULK_MESSAGE_SIZE,
+            (Self::Message, Route::Bulk) => size <= MAX_BULK_MESSAGE_SIZE,
             (Self::Duplicate, Route::Consensus) => size <= MAX_DATAGRAM_MESSAGE_SIZE,
+            (Self::Duplicate, Route::Bulk) => size <= MAX_SEGMENTED_MESSAGE_SIZE,
             (Self::Message, Route::Sync) => size <= MAX_SYNC_MESSAGE_SIZE,
             (Self::Endpoints, Route::Sync) => size <= 4 + MAX_EXCHANGED_ENDPOINT_COUNT * (36 + MAX_ADDRESS_LENGTH),
             _ => false,
@@ -137,9 +134,9 @@ mod tests {
             (Route::Consensus, FrameKind::Heartbeat, 0),
             (Route::Consensus, FrameKind::Message, MAX_CONSENSUS_MESSAGE_SIZE),
             (Route::Bulk, FrameKind::Message, MAX_BULK_MESSAGE_SIZE),
-            (Route::Bulk, FrameKind::Padding, MAX_BULK_MESSAGE_SIZE),
             (Route::Sync, FrameKind::Message, MAX_SYNC_MESSAGE_SIZE),
             (Route::Consensus, FrameKind::Duplicate, MAX_DATAGRAM_MESSAGE_SIZE),
+            (Route::Bulk, FrameKind::Duplicate, MAX_SEGMENTED_MESSAGE_SIZE),
         ] {
             assert_eq!(decode_header(limit, kind as u8, route), Some((kind, 7, limit)));
             assert_eq!(decode_header(limit + 1, kind as u8, route), None);
@@ -150,6 +147,6 @@ mod tests {
     fn refuses_unknown_kinds_and_kinds_of_other_routes() {
         let list_allowed_kinds =
             |route| (0..=u8::MAX).filter(|kind| decode_header(0, *kind, route).is_some()).collect::<Vec<_>>();
-        assert_eq!(Route::ALL.map(list_allowed_kinds), [vec![0, 1, 3, 5, 7], vec![0, 3, 6], vec![0, 3, 4]]);
+        assert_eq!(Route::ALL.map(list_allowed_kinds), [vec![0, 1, 3, 5], vec![0, 3, 5], vec![0, 3, 4]]);
     }
 }

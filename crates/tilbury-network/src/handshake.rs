@@ -7,12 +7,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{ChainId, Domain, Ed25519SecretKey, Ed25519Signature, NetworkKey, decode, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::datagram::cipher::Secret;
 use crate::datagram::path::Path;
 use crate::error::{ConnectionError, Refusal};
 use crate::frame::Route;
 use crate::tls::{Stream, export_secret};
 
 const BINDING_LABEL: &[u8] = b"EXPERIMENTAL tilbury process key";
+const SEGMENT_LABEL: &[u8] = b"EXPERIMENTAL tilbury segments";
 const DATAGRAM_LABEL: &[u8] = b"EXPERIMENTAL tilbury datagrams";
 
 /// What a node tells each peer about itself.
@@ -73,7 +75,11 @@ pub(crate) type Reply = Result<BoundIntroduction, Refusal>;
 
 /// Returns the datagram path between `local_key` and `peer`, whose consensus connection is `stream`.
 pub(crate) fn derive_path(stream: &Stream, local_key: &NetworkKey, peer: &NetworkKey) -> Result<Path, ConnectionError> {
-    let [send_secret, receive_secret] = [local_key, peer].map(|sender| export_secret(stream, DATAGRAM_LABEL, sender));
+    let export_secrets = |sender| {
+        let shards = export_secret(stream, DATAGRAM_LABEL, sender)?;
+        export_secret(stream, SEGMENT_LABEL, sender).map(|segments| Secret { shards, segments })
+    };
+    let [send_secret, receive_secret] = [local_key, peer].map(export_secrets);
     let (peer_address, is_dialer) = (stream.get_ref().0.get_ref().peer_addr()?, matches!(stream, Stream::Client(_)));
     Ok(Path::new(peer_address, is_dialer, &send_secret?, &receive_secret?))
 }

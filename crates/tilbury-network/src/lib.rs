@@ -1,7 +1,7 @@
 //! Authenticated, encrypted connections between nodes. Payloads are opaque. `docs/network.md` specifies the protocol.
 //!
 //! A *session* with a peer consists of three TLS connections, so that no class of traffic queues behind another, and of
-//! a path for UDP datagrams, which carry the small messages. Messages may be lost and reordered.
+//! a path for UDP datagrams, which carry most messages. Messages may be lost and reordered.
 
 #![forbid(unsafe_code)]
 
@@ -34,7 +34,6 @@ mod tls;
 mod token_bucket;
 mod udp;
 mod version;
-mod warm_up;
 
 pub use address::{PeerAddressError, parse_peer_address};
 pub use bytes::Bytes;

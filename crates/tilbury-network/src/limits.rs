@@ -10,10 +10,14 @@ pub const MAX_CONSENSUS_MESSAGE_SIZE: usize = MIB;
 pub const MAX_BULK_MESSAGE_SIZE: usize = tilbury_types::MAX_BATCH_SIZE + 1024;
 /// Maximum size of a sync message.
 pub const MAX_SYNC_MESSAGE_SIZE: usize = MIB;
-/// Maximum size of a message that travels as datagrams.
+/// Maximum size of a message that travels as shards.
 pub const MAX_DATAGRAM_MESSAGE_SIZE: usize = 32 << 10;
-/// Bytes per second of datagrams to or from one peer, redundancy included. Further messages use TCP.
+/// Bytes per second of shards to or from one peer, redundancy included. Further messages use TCP.
 pub const DATAGRAM_BYTES_PER_SECOND: u64 = 1_000_000;
+/// Maximum size of a fetch or gossip message that travels as segments.
+pub const MAX_SEGMENTED_MESSAGE_SIZE: usize = 256 << 10;
+/// Bytes per second of such messages to or from one peer. Further ones use TCP.
+pub const SEGMENT_BYTES_PER_SECOND: u64 = 8_000_000;
 /// Maximum length of the version that a peer reports.
 pub const MAX_VERSION_LENGTH: usize = 32;
 /// Maximum size of [`crate::NetworkConfig::hello`].

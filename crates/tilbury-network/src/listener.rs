@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tilbury_types::NetworkKey;
-use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,7 +20,7 @@ use crate::session::SessionParameters;
 use crate::shared::{Role, Shared};
 use crate::socket::{create_socket, has_spare_descriptors};
 use crate::tls::Stream;
-use crate::udp;
+use crate::udp::sockets::UdpSockets;
 
 /// Minimum interval between warnings about refused peers.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -54,14 +54,14 @@ struct Listener {
 }
 
 /// Binds the TCP and the UDP socket to the same port.
-pub(crate) fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
+pub(crate) fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, UdpSockets)> {
     loop {
         let socket = create_socket(address)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         // After a restart, all peers connect at once.
         let listener = socket.listen(2 * MAX_INBOUND_HANDSHAKE_COUNT as u32)?;
-        match udp::bind_socket(listener.local_addr()?) {
+        match UdpSockets::bind_port(listener.local_addr()?) {
             // The kernel has chosen a port that is free only for TCP.
             Err(error) if address.port() == 0 && error.kind() == io::ErrorKind::AddrInUse => {}
             result => return Ok((listener, result?)),

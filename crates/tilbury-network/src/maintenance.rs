@@ -22,6 +22,7 @@ pub(crate) async fn run_maintenance(shared: Arc<Shared>) {
                 shared.close_session(&session, &ConnectionError::Timeout);
             } else {
                 session.send_heartbeats(now, &mut heartbeats);
+                session.expire_segments(now);
             }
         }
         shared.datagram_queue.push_transmissions(heartbeats);

@@ -12,17 +12,18 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::address::{Lookup, look_up_address};
-use crate::datagram::shards::split_message;
 use crate::frame::{FrameKind, Route};
 use crate::handshake::Introduction;
-use crate::limits::{MAX_ADDRESS_LENGTH, MAX_DATAGRAM_MESSAGE_SIZE, MAX_HELLO_SIZE};
+use crate::limits::{MAX_ADDRESS_LENGTH, MAX_HELLO_SIZE};
 use crate::listener::{bind_sockets, run_listener};
 use crate::maintenance::run_maintenance;
 use crate::send_queue::{Schedule, SendQueue};
-use crate::session::{PreparedMessage, Session};
+use crate::session::{PreparedMessage, Session, Transmissions};
 use crate::shared::{Peers, Shared};
 use crate::tls::Tls;
-use crate::udp::{run_receiver, run_sender};
+use crate::udp::receiver::start_receivers;
+use crate::udp::segment_sender::run_segment_sender;
+use crate::udp::shard_sender::run_shard_sender;
 use crate::version::format_own_version;
 use crate::{
     AttributeCheck, LinkConditions, NetworkMetrics, PeerFilter, PeerState, Receivers, StartError, TrafficMetrics,
@@ -129,7 +130,7 @@ impl Network {
             config.advertised_address.as_ref().map_or(0, String::len),
             MAX_ADDRESS_LENGTH,
         )?;
-        let (listen_address, (listener, udp_socket)) = bind_sockets(config.listen_address)
+        let (listen_address, (listener, udp_sockets)) = bind_sockets(config.listen_address)
             .and_then(|sockets| Ok((sockets.0.local_addr()?, sockets)))
             .map_err(|cause| StartError::Listen { address: config.listen_address, cause })?;
         let default_address = (!listen_address.ip().is_unspecified()).then(|| listen_address.to_string());
@@ -146,12 +147,13 @@ impl Network {
             process_key: config.process_key,
             lookup,
             tls: Tls::new(&config.secret_key)?,
-            udp_socket: Arc::new(udp_socket),
+            udp_sockets: Arc::new(udp_sockets),
             peers: Peers { filter, ..Peers::default() }.into(),
             address_book: Default::default(),
             faults: Arc::default(),
             other_frame_bucket: Default::default(),
             datagram_queue: Default::default(),
+            segment_queue: Default::default(),
             is_udp_blocked: false.into(),
             duplicate_refusal_time: Default::default(),
             counters: Default::default(),
@@ -169,8 +171,9 @@ impl Network {
             _shutdown_guard: shutdown_guard,
         };
         network.set_known_peers(Vec::new());
-        shared.spawn_task(run_sender(shared.clone()));
-        shared.spawn_task(run_receiver(shared.clone()));
+        shared.spawn_task(run_shard_sender(shared.clone()));
+        shared.spawn_task(run_segment_sender(shared.clone()));
+        start_receivers(&shared);
         network.shared.spawn_task(async move {
             shared.session_start.cancelled().await;
             shared.spawn_task(run_listener(shared.clone(), listener));
@@ -193,7 +196,7 @@ impl Network {
     ///
     /// A message may be lost or reordered. [`Priority::Fetch`] and [`Priority::Gossip`] arrive in [`Receivers::bulk`].
     pub fn send_messages(&self, now_us: u64, messages: impl IntoIterator<Item = (Outbound, Duration)>) {
-        let (now, mut transmissions) = (Instant::now(), Vec::new());
+        let (now, mut transmissions) = (Instant::now(), Transmissions::default());
         for (Outbound { to, priority, expiry_us, payload }, extra_delay) in messages {
             let (route, size) = (Route::from(priority), payload.len());
             if !FrameKind::Message.is_allowed(route, size) {
@@ -201,15 +204,15 @@ impl Network {
                 self.shared.counters.traffic[route as usize].dropped_frames.add(to.len());
                 continue;
             }
-            let shards = (route != Route::Sync && size <= MAX_DATAGRAM_MESSAGE_SIZE).then(|| split_message(&payload));
             let lifetime = Some(Duration::from_micros(expiry_us.saturating_sub(now_us)));
             let schedule = Schedule { is_low_priority: priority == Priority::Gossip, lifetime, extra_delay };
-            let message = PreparedMessage { priority, payload, shards, schedule };
+            let message = PreparedMessage::new(priority, payload, schedule);
             for session in to.iter().filter_map(|peer| self.get_session(peer)) {
                 session.send_message(&message, now, &mut transmissions);
             }
         }
-        self.shared.datagram_queue.push_transmissions(transmissions);
+        self.shared.datagram_queue.push_transmissions(transmissions.shards);
+        self.shared.segment_queue.push_transmissions(transmissions.segments);
         self.shared.coalescer.interrupt_sleep();
     }
 
@@ -265,6 +268,7 @@ impl Network {
             queues
                 .filter_map(SendQueue::get_next_write_time)
                 .chain(self.shared.datagram_queue.get_next_write_time())
+                .chain(self.shared.segment_queue.get_next_write_time())
                 .min()
         });
     }

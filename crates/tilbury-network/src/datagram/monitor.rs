@@ -23,7 +23,7 @@ pub enum DatagramState {
     Clean,
     /// Some are lost, so messages have more redundancy.
     Lossy,
-    /// Too many are lost, so messages use TCP.
+    /// Too many are lost or late, so messages use TCP.
     Congested,
     /// The peer has not confirmed any for a second, as when UDP is blocked, so messages use TCP.
     Unconfirmed,
@@ -46,6 +46,17 @@ pub(crate) struct Report {
     pub(crate) lost_count: u64,
 }
 
+impl Report {
+    pub(crate) fn new(highest_number: u64, accepted_count: u64) -> Self {
+        Self { highest_number, lost_count: highest_number.saturating_sub(accepted_count) }
+    }
+
+    /// Returns the number of packets that follow those of the `earlier` report, and the number of lost ones among them.
+    pub(crate) fn count_since(self, earlier: Self) -> (u64, u64) {
+        (self.highest_number.saturating_sub(earlier.highest_number), self.lost_count.saturating_sub(earlier.lost_count))
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct PathMonitor {
     latest_report: Report,
@@ -57,25 +68,28 @@ pub(crate) struct PathMonitor {
 }
 
 impl PathMonitor {
-    pub(crate) fn record_report(&mut self, report: Report, now: Instant) {
+    /// Records `report`, and returns the result of [`Report::count_since`] for the packets that show the path's loss.
+    pub(crate) fn record_report(&mut self, report: Report, now: Instant) -> (u64, u64) {
         if report.highest_number <= self.latest_report.highest_number {
-            return;
+            return (0, 0);
         }
         // The packets that an outage has lost say nothing about the path after it.
         if self.get_state(now) == DatagramState::Unconfirmed {
             self.sample_start = report;
+            self.latest_report = report;
         } else if report.lost_count > self.latest_report.lost_count {
             self.loss_time = Some(now);
         }
-        let sample_length = report.highest_number - self.sample_start.highest_number;
+        let new_counts = report.count_since(self.latest_report);
+        let (sample_length, lost_count) = report.count_since(self.sample_start);
         if sample_length >= SAMPLE_LENGTH {
-            let lost_count = report.lost_count.saturating_sub(self.sample_start.lost_count);
             if lost_count.saturating_mul(100) / sample_length > MAX_LOSS_PERCENT {
                 self.congestion_time = Some(now);
             }
             self.sample_start = report;
         }
         (self.latest_report, self.confirmation_time) = (report, Some(now));
+        new_counts
     }
 
     pub(crate) fn get_confirmation_time(&self) -> Option<Instant> {

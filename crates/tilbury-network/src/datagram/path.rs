@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,8 @@ use tokio::time::Instant;
 
 use super::cipher::{CIPHER_OVERHEAD, Cipher, ReplayWindow, Secret};
 use super::monitor::{DatagramState, PathMonitor, Report};
+use super::segments::receiver::{Arrival, SegmentReceiver};
+use super::segments::sender::{SegmentSender, SegmentedMessage};
 use super::shards::{Layout, MAX_SHARD_SIZE, Reassembler, SHARD_OVERHEAD, Shard};
 use super::size_probe::SizeProber;
 use crate::frame::Route;
@@ -28,6 +31,11 @@ pub(crate) const REPEAT_DELAY: Duration = Duration::from_millis(10);
 pub(crate) const SEND_BURST: Duration = Duration::from_millis(250);
 /// The same for the receiver, which may read late.
 const RECEIVE_BURST: Duration = Duration::from_secs(1);
+
+/// The index of the shard that holds a receipt for segments.
+const RECEIPT_INDEX: u8 = 251;
+/// The size of that shard.
+const RECEIPT_SHARD_SIZE: usize = SHARD_OVERHEAD + 44;
 
 /// How one message travels to one peer.
 #[derive(Debug, PartialEq, Eq)]
@@ -56,6 +64,8 @@ pub(crate) struct Path {
     accepted_count: u64,
     receive_bucket: TokenBucket,
     pub(crate) reassembler: Reassembler,
+    pub(crate) segment_sender: SegmentSender,
+    pub(crate) segment_receiver: SegmentReceiver,
 }
 
 /// Returns the tokens that a shard of `size` bytes costs. The minimum keeps the frame rate of the consensus connection.
@@ -87,6 +97,8 @@ impl Path {
             accepted_count: 0,
             receive_bucket: TokenBucket::default(),
             reassembler: Reassembler::new(),
+            segment_sender: SegmentSender::default(),
+            segment_receiver: SegmentReceiver::default(),
         }
     }
 
@@ -97,6 +109,12 @@ impl Path {
 
     pub(crate) fn get_state(&self, now: Instant) -> DatagramState {
         if self.size_prober.is_size_limited() { DatagramState::SizeLimited } else { self.monitor.get_state(now) }
+    }
+
+    /// Returns the state for operators, which also shows congestion that suspends only segments.
+    pub(crate) fn summarize_state(&self, now: Instant) -> DatagramState {
+        let state = self.get_state(now);
+        if state.is_usable() && self.segment_sender.is_congested(now) { DatagramState::Congested } else { state }
     }
 
     /// Returns the shards of a size probe, if one is due and small packets arrive.
@@ -129,16 +147,48 @@ impl Path {
         Some(Plan { message_id: self.last_message_id, transmissions, has_tcp_copy })
     }
 
+    /// Returns whether a bulk message of `size` bytes may travel as segments, and charges it to their rate limit.
+    pub(crate) fn admit_segments(&mut self, size: usize, now: Instant) -> bool {
+        self.get_state(now).is_usable() && self.segment_sender.admit_message(size, now)
+    }
+
+    fn get_address(&self) -> Option<SocketAddr> {
+        Some((self.peer_ip, self.peer_port?).into())
+    }
+
+    /// As [`SegmentSender::seal_message`], and also returns the destination.
+    pub(crate) fn seal_segments(
+        &mut self,
+        message: &Arc<SegmentedMessage>,
+        now: Instant,
+        packets: &mut Vec<u8>,
+    ) -> Option<(usize, SocketAddr)> {
+        let address = self.get_address()?;
+        Some((self.segment_sender.seal_message(&mut self.send_cipher, message, now, packets)?, address))
+    }
+
+    /// As [`SegmentReceiver::insert_packet`], if `packet` is authentic.
+    pub(crate) fn open_segment(
+        &mut self,
+        packet: &mut [u8],
+        now: Instant,
+        has_capacity: impl FnOnce(usize) -> bool,
+    ) -> Option<Arrival> {
+        let (packet_number, content) = self.receive_cipher.open_packet(packet)?;
+        self.segment_receiver.insert_packet(packet_number, content, now, has_capacity)
+    }
+
     /// Returns the packet with `shards` and its destination, unless that is not known yet.
-    pub(crate) fn seal_packet(&mut self, shards: &[Shard]) -> Option<(Vec<u8>, SocketAddr)> {
-        let (address, highest_number) = ((self.peer_ip, self.peer_port?).into(), self.replay_window.highest_number);
-        let report = Report { highest_number, lost_count: highest_number.saturating_sub(self.accepted_count) };
+    pub(crate) fn seal_packet(&mut self, shards: &[Shard], now: Instant) -> Option<(Vec<u8>, SocketAddr)> {
+        let address = self.get_address()?;
+        let report = Report::new(self.replay_window.highest_number, self.accepted_count);
         self.last_packet_number += 1;
-        let has_spare_size = shards.iter().map(Shard::get_size).sum::<usize>() + SHARD_OVERHEAD <= MAX_CONTENT_SIZE;
-        let content = match has_spare_size.then(|| self.size_prober.take_answer()).flatten() {
-            Some(answer) => encode(&(report, [shards, &[answer]].concat())),
-            None => encode(&(report, shards)),
-        };
+        let spare_size = MAX_CONTENT_SIZE.saturating_sub(shards.iter().map(Shard::get_size).sum());
+        let answer = (spare_size >= SHARD_OVERHEAD).then(|| self.size_prober.take_answer()).flatten();
+        let fits_receipt = spare_size >= SHARD_OVERHEAD + RECEIPT_SHARD_SIZE;
+        let receipt = fits_receipt.then(|| self.segment_receiver.take_receipt(now)).flatten();
+        let receipt = receipt.map(|receipt| Shard::new_control(RECEIPT_INDEX, 0, encode(&receipt)));
+        let content = encode(&(report, Vec::from_iter(shards.iter().chain(&answer).chain(&receipt))));
         let packet = self.send_cipher.seal_packet(self.last_packet_number, &content);
         self.size_prober.record_sent_packet(shards, packet.len());
         Some((packet, address))
@@ -163,7 +213,11 @@ impl Path {
         if !self.is_dialer && packet_number == self.replay_window.highest_number {
             self.peer_port = Some(source_port);
         }
-        self.monitor.record_report(report, now);
+        let (packet_count, lost_count) = self.monitor.record_report(report, now);
+        self.segment_sender.record_packets(packet_count, lost_count, now);
+        if let Some(shard) = shards.pop_if(|shard| shard.index == RECEIPT_INDEX) {
+            self.segment_sender.record_receipt(decode(&shard.content).ok()?, now);
+        }
         let was_size_limited = self.size_prober.is_size_limited();
         shards.retain(|shard| !self.size_prober.consume_shard(shard));
         if self.size_prober.is_size_limited() && !was_size_limited {
@@ -193,14 +247,14 @@ mod tests {
 
     /// Passes a packet with `shards` from `sender` to `receiver`, and returns the number of delivered messages.
     fn transfer_packet(sender: &mut Path, receiver: &mut Path, shards: &[Shard], now: Instant) -> usize {
-        receiver.open_packet(&mut sender.seal_packet(shards).unwrap().0, 9000, now, |_| true).unwrap().len()
+        receiver.open_packet(&mut sender.seal_packet(shards, now).unwrap().0, 9000, now, |_| true).unwrap().len()
     }
 
     /// Returns a dialer whose path is confirmed, and its listener.
     fn connect_paths(now: Instant) -> (Path, Path) {
-        let mut dialer = Path::new(ADDRESS, true, &[1; 40], &[2; 40]);
-        let mut listener = Path::new(ADDRESS, false, &[2; 40], &[1; 40]);
-        assert_eq!(listener.seal_packet(&[]), None);
+        let mut dialer = Path::new(ADDRESS, true, &Secret::fill_with(1), &Secret::fill_with(2));
+        let mut listener = Path::new(ADDRESS, false, &Secret::fill_with(2), &Secret::fill_with(1));
+        assert_eq!(listener.seal_packet(&[], now), None);
         transfer_packet(&mut dialer, &mut listener, &[], now);
         transfer_packet(&mut listener, &mut dialer, &[], now);
         (dialer, listener)
@@ -210,11 +264,11 @@ mod tests {
     fn only_the_listener_follows_the_source_port_and_not_that_of_a_replay() {
         let now = Instant::now();
         let (mut dialer, mut listener) = connect_paths(now);
-        let (packet, address) = dialer.seal_packet(&[build_shard(1)]).unwrap();
+        let (packet, address) = dialer.seal_packet(&[build_shard(1)], now).unwrap();
         assert_eq!(address, ADDRESS);
         assert_eq!(listener.open_packet(&mut packet.clone(), 9001, now, |_| true).unwrap().len(), 1);
         assert_eq!(listener.open_packet(&mut packet.clone(), 9002, now, |_| true), None);
-        assert_eq!(listener.seal_packet(&[]).unwrap().1, SocketAddr::new(ADDRESS.ip(), 9001));
+        assert_eq!(listener.seal_packet(&[], now).unwrap().1, SocketAddr::new(ADDRESS.ip(), 9001));
     }
 
     #[test]
@@ -241,7 +295,7 @@ mod tests {
                 .map(|priority| path.plan_message(priority, Layout::new(4), now).unwrap().transmissions.len())
         };
         assert_eq!(count_transmissions(&mut sender), [1, 2]);
-        sender.seal_packet(&[]).unwrap();
+        sender.seal_packet(&[], now).unwrap();
         transfer_packet(&mut sender, &mut receiver, &[], now);
         transfer_packet(&mut receiver, &mut sender, &[], now);
         assert_eq!(count_transmissions(&mut sender), [3, 3]);

@@ -37,6 +37,11 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
+    /// Returns a shard for the path itself. No message has shards with such an `index`, so earlier releases ignore it.
+    pub(crate) fn new_control(index: u8, id: u32, content: Vec<u8>) -> Self {
+        Self { message: MessageHeader { route: Route::Consensus, id, size: 0 }, index, content: content.into() }
+    }
+
     /// Returns the size of its encoding.
     pub(crate) fn get_size(&self) -> usize {
         self.content.len() + SHARD_OVERHEAD

@@ -7,10 +7,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::shards::{MAX_SHARD_SIZE, MessageHeader, Shard};
-use crate::frame::Route;
+use super::shards::{MAX_SHARD_SIZE, Shard};
 
-// No message has shards with these indices, so a release without probes ignores them.
 const PROBE_INDEX: u8 = 255;
 const QUERY_INDEX: u8 = 254;
 const RECEIVED_INDEX: u8 = 253;
@@ -29,8 +27,7 @@ const FAST_RETRY_COUNT: u32 = 6;
 const SLOW_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 fn build_shard(index: u8, id: u32, content_size: usize) -> Shard {
-    let message = MessageHeader { route: Route::Consensus, id, size: 0 };
-    Shard { message, index, content: vec![0; content_size].into() }
+    Shard::new_control(index, id, vec![0; content_size])
 }
 
 /// The probes of one path, in both directions.

@@ -5,13 +5,15 @@ use futures_util::FutureExt;
 use nix::libc::{BPF_JGT, BPF_JMP, BPF_LD, BPF_LEN, BPF_RET};
 use socket2::{SockFilter, SockRef};
 use tilbury_types::fixtures::derive_network_key;
-use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use super::tests::build_config;
 use super::*;
+use crate::limits::MAX_SEGMENTED_MESSAGE_SIZE;
 use crate::shared_stream::MonitoredStream;
 use crate::socket::Delivery;
+use crate::udp::sockets::UdpSockets;
 use crate::{DatagramState, Event};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -67,12 +69,12 @@ async fn replaces_a_session_whose_connection_drops_packets() {
             wait_until(|| session.inspect_stream(route, is_idle) == Some(true)).await;
         }
         session.inspect_stream(route, |stream| drop_packets_above(stream.get_socket().into(), 0)).unwrap();
-        send_message(&sender, priority, 2 * MAX_DATAGRAM_MESSAGE_SIZE);
+        send_message(&sender, priority, MAX_SEGMENTED_MESSAGE_SIZE + 1);
         // No silence timeout runs on `route`, so only the missing acknowledgements can end the session.
         let replacement = wait_until(|| [&sender, &receiver].iter().all(|it| it.get_metrics().session_count > 1));
         sender.shared.list_sessions()[0].pause_reading(route, session.pause_reading(route, replacement)).await;
-        send_message(&sender, Priority::Gossip, 2 * MAX_DATAGRAM_MESSAGE_SIZE);
-        assert_eq!(receive_bulk(&mut receivers).await.len(), 2 * MAX_DATAGRAM_MESSAGE_SIZE);
+        send_message(&sender, Priority::Gossip, MAX_SEGMENTED_MESSAGE_SIZE + 1);
+        assert_eq!(receive_bulk(&mut receivers).await.len(), MAX_SEGMENTED_MESSAGE_SIZE + 1);
     }
 }
 
@@ -97,7 +99,8 @@ async fn frames_that_were_buffered_during_a_pause_do_not_prolong_a_session() {
 }
 
 /// Forwards TCP and UDP to `target`. Once `stall` is cancelled, the existing connections forward nothing.
-async fn run_proxy((listener, socket): (TcpListener, UdpSocket), target: SocketAddr, stall: CancellationToken) {
+async fn run_proxy((listener, sockets): (TcpListener, UdpSockets), target: SocketAddr, stall: CancellationToken) {
+    let socket = sockets.get_shard_socket();
     let (mut buffer, mut dialer_address) = ([0; 2048], target);
     loop {
         tokio::select! {
@@ -139,7 +142,7 @@ async fn uses_tcp_while_a_path_drops_large_datagrams() {
     let [(receiver, mut receivers), (sender, _receivers)] = start_pair().await;
     // The session's first probe succeeds, so that only a lost message can start the next one.
     wait_until(|| receiver.get_metrics().datagrams.received_byte_count > 2000).await;
-    drop_packets_above((&*receiver.shared.udp_socket).into(), 1000);
+    drop_packets_above(receiver.shared.udp_sockets.get_shard_socket().into(), 1000);
     let proposals = async {
         loop {
             send_message(&sender, Priority::Consensus, 1100);
@@ -154,8 +157,25 @@ async fn uses_tcp_while_a_path_drops_large_datagrams() {
     }
     assert!(!receiver.get_metrics().is_udp_blocked);
 
-    SockRef::from(&*receiver.shared.udp_socket).detach_filter().unwrap();
+    SockRef::from(receiver.shared.udp_sockets.get_shard_socket()).detach_filter().unwrap();
     wait_until(|| has_state(&sender, &[DatagramState::Clean, DatagramState::Lossy])).await;
+}
+
+#[tokio::test]
+async fn segments_have_their_own_sockets_and_use_tcp_if_those_drop_them() {
+    let [(receiver, mut receivers), (sender, _receivers)] = start_pair().await;
+    send_message(&sender, Priority::Gossip, 60_000);
+    assert_eq!(receive_bulk(&mut receivers).await.len(), 60_000);
+    assert_eq!(receiver.get_metrics().bulk.received_byte_count, 0);
+    receiver.shared.udp_sockets.all[1..].iter().for_each(|socket| drop_packets_above(socket.into(), 0));
+    while receivers.events.try_recv().is_ok() {}
+    for priority in [Priority::Gossip, Priority::Consensus] {
+        send_message(&sender, priority, 3000);
+    }
+    let event = timeout(TIMEOUT, receivers.events.recv()).await;
+    assert!(matches!(event, Ok(Some(Event::Message(_)))), "{event:?}");
+    assert_eq!(receive_bulk(&mut receivers).await.len(), 3000);
+    assert_eq!(receiver.get_metrics().bulk.received_byte_count, 3000);
 }
 
 #[tokio::test]
@@ -163,7 +183,9 @@ async fn sends_by_tcp_what_the_udp_socket_does_not_accept() {
     let [(_receiver, mut receivers), (sender, _receivers)] = start_pair().await;
     while receivers.events.try_recv().is_ok() {}
     // Loopback never fills a send buffer. Linux reports ENOTCONN here, and still fails each later send.
-    let _ = SockRef::from(&*sender.shared.udp_socket).shutdown(std::net::Shutdown::Write);
+    for socket in &sender.shared.udp_sockets.all {
+        let _ = SockRef::from(socket).shutdown(std::net::Shutdown::Write);
+    }
     for priority in [Priority::Consensus, Priority::Gossip, Priority::Fetch] {
         send_message(&sender, priority, 3000);
     }

@@ -71,13 +71,29 @@ async fn node_without_udp_uses_tcp_and_only_it_reports_that() {
 
 #[tokio::test]
 async fn gossip_above_the_datagram_rate_uses_tcp() {
+    // The first size travels as shards, and the second as segments, whose rate is eight times as high.
+    for (size, message_count) in [(1000, 2000), (80_000, 200)] {
+        let (first, mut second) = start_pair().await;
+        wait_for_state(&first, DatagramState::Clean).await;
+        let messages = vec![(build_payload(size), Duration::ZERO); message_count];
+        first.send_together(&[second.key], Priority::Gossip, messages);
+        for _ in 0..message_count {
+            second.receive_bulk().await;
+        }
+        assert!(second.network.get_metrics().bulk.received_byte_count > (size * message_count / 10 * 9) as u64);
+    }
+}
+
+#[tokio::test]
+async fn every_large_message_arrives_once_on_a_lossy_path() {
     let (first, mut second) = start_pair().await;
     wait_for_state(&first, DatagramState::Clean).await;
-    first.send_together(&[second.key], Priority::Gossip, vec![(build_payload(10_000), Duration::ZERO); 200]);
-    for _ in 0..200 {
-        second.receive_bulk().await;
+    set_loss(&first, 5);
+    for size in 60_000..60_200 {
+        first.send_message(second.key, Priority::Gossip, build_payload(size));
+        assert!(second.receive_bulk().await.payload == build_payload(size));
     }
-    assert!(second.network.get_metrics().bulk.received_byte_count > 1_800_000);
+    assert!(second.network.get_metrics().datagrams.received_byte_count > 1_000_000);
 }
 
 #[tokio::test]

@@ -27,19 +27,6 @@ async fn votes_and_fetches_overtake_gossip_and_expired_gossip_is_not_sent() {
 }
 
 #[tokio::test]
-async fn distant_peer_gets_padding_that_is_no_message() {
-    let mut second = Node::start(build_config(1, &[]));
-    // Only the first node takes this delay for a part of the path.
-    second.set_delay(build_config(0, &[]).secret_key.get_network_key(), Duration::from_millis(500));
-    let mut first = Node::start(build_config(0, &[&second]));
-    first.expect_connected(second.key).await;
-    wait_until(|| second.network.get_metrics().bulk.received_byte_count > 1_500_000).await;
-    first.send_message(second.key, Priority::Gossip, build_payload(BATCH_SIZE));
-    assert_eq!(second.receive_bulk().await.payload, build_payload(BATCH_SIZE));
-    assert_eq!(first.network.get_metrics().bulk.received_byte_count, 0);
-}
-
-#[tokio::test]
 async fn download_limit_applies_to_connections_and_datagrams() {
     let (first, mut second) = start_pair().await;
     let conditions = LinkConditions { download_bytes_per_second: BYTES_PER_SECOND, ..Default::default() };

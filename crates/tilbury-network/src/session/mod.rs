@@ -1,20 +1,22 @@
-//! The state of a session with one peer, and the choice between datagrams and TCP for each message.
+//! The state of a session with one peer.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+mod outbound;
+
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use tilbury_types::{NetworkKey, PeerVersion, Priority};
-use tokio::sync::Notify;
+use socket2::SockRef;
+use tilbury_types::{NetworkKey, PeerVersion};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::outbound::{PreparedMessage, SegmentTransmission, Transmission, Transmissions};
 use crate::arrival_bound::ArrivalBound;
 use crate::conditions::FaultInjector;
-use crate::datagram::path::{Path, REPEAT_DELAY, SEND_BURST};
-use crate::datagram::shards::{Layout, MessageHeader, Shard};
+use crate::datagram::path::{Path, SEND_BURST};
+use crate::datagram::segments::sender::PathProperties;
 use crate::frame::{Frame, FrameKind, Route};
 use crate::handshake::Introduction;
 use crate::limits::{
@@ -42,56 +44,6 @@ const MAX_REPEATED_STALL_AGE: Duration = Duration::from_secs(60);
 /// A peer may send this much time's worth of its frame rate at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
 
-/// A message for any number of sessions.
-pub(crate) struct PreparedMessage {
-    pub(crate) priority: Priority,
-    pub(crate) payload: Bytes,
-    /// The contents of its shards, if it may travel as datagrams.
-    pub(crate) shards: Option<Vec<Bytes>>,
-    pub(crate) schedule: Schedule,
-}
-
-/// The frame that replaces the datagrams of a message if the UDP socket does not accept them.
-#[derive(Debug)]
-pub(crate) struct TcpFallback {
-    route: Route,
-    frame: Frame,
-    schedule: Schedule,
-    is_used: AtomicBool,
-}
-
-/// Shards for one peer. Without any, it is a heartbeat.
-#[derive(Debug)]
-pub(crate) struct Transmission {
-    pub(crate) session: Arc<Session>,
-    pub(crate) shards: Vec<Shard>,
-    pub(crate) release_time: Instant,
-    pub(crate) is_low_priority: bool,
-    /// Whether it is the first transmission of its message, which starts with the data shards.
-    is_first: bool,
-    fallback: Option<Arc<TcpFallback>>,
-}
-
-impl Transmission {
-    /// Returns whether its message has been queued on a connection instead.
-    pub(crate) fn is_replaced(&self) -> bool {
-        self.fallback.as_ref().is_some_and(|fallback| fallback.is_used.load(Ordering::Relaxed))
-    }
-
-    /// Queues its message on a connection, unless its first `sent_count` shards or an earlier transmission hold it.
-    pub(crate) fn fall_back_to_tcp(&self, sent_count: usize) {
-        if let Some(TcpFallback { route, frame, schedule, is_used }) = self.fallback.as_deref()
-            && self.is_first
-            && sent_count < Layout::new(frame.payload.len()).data_count
-        {
-            is_used.store(true, Ordering::Relaxed);
-            // The injected delays have passed.
-            let schedule = Schedule { extra_delay: Duration::ZERO, ..*schedule };
-            self.session.send_queues[*route as usize].push_frame(frame.clone(), schedule, Duration::ZERO);
-        }
-    }
-}
-
 /// What a completed handshake has established.
 pub(crate) struct SessionParameters {
     pub(crate) id: u64,
@@ -117,8 +69,6 @@ pub(crate) struct Session {
     pub(crate) budget: Arc<ReceiveBudget>,
     pub(crate) path: Mutex<Path>,
     pub(crate) ping: Mutex<PingState>,
-    /// Notified when the peer has received this node's padding.
-    pub(crate) padding_received: Notify,
     pub(crate) closed: CancellationToken,
     /// See [`crate::PeerFilter::restriction`].
     pub(crate) restriction: Option<MessageCheck>,
@@ -164,7 +114,6 @@ impl Session {
             budget,
             path: Mutex::new(path),
             ping: Mutex::default(),
-            padding_received: Notify::new(),
             closed,
             restriction,
             attributes: parse_attributes(&introduction.version).map(String::from),
@@ -190,57 +139,27 @@ impl Session {
         self.send_queues[route as usize].push_frame(frame, Schedule::default(), self.faults.get_delay(&self.peer));
     }
 
-    /// Queues `message` on a connection, appends its datagrams to `output`, or both.
-    pub(crate) fn send_message(
-        self: &Arc<Self>,
-        message: &PreparedMessage,
-        now: Instant,
-        output: &mut Vec<Transmission>,
-    ) {
-        let PreparedMessage { priority, ref payload, ref shards, schedule } = *message;
-        if self.restriction.is_some_and(|is_allowed| !is_allowed(priority, payload)) {
-            return;
+    /// Passes the packet size and the round trip that the connections have measured to the sender of segments.
+    pub(crate) fn update_path_properties(&self) {
+        let read_packet_size = |stream: &mut MonitoredStream| SockRef::from(stream.get_socket()).tcp_mss();
+        if let Some(Ok(max_packet_size)) = self.inspect_stream(Route::Bulk, read_packet_size) {
+            let properties = PathProperties {
+                max_packet_size: max_packet_size as usize,
+                round_trip: self.ping.lock().estimate_round_trip(),
+                injected_delay: 2 * self.faults.get_delay(&self.peer),
+            };
+            self.path.lock().segment_sender.set_properties(properties);
         }
-        let (route, link_delay) = (Route::from(priority), self.faults.get_delay(&self.peer));
-        let mut frame = Frame { kind: FrameKind::Message, id: 0, payload: payload.clone() };
-        if let Some(contents) = shards
-            && let Some(plan) = self.path.lock().plan_message(priority, Layout::new(payload.len()), now)
-        {
-            let message = MessageHeader { route, id: plan.message_id, size: payload.len() as u16 };
-            let to_shard = |index: usize| Shard { message, index: index as u8, content: contents[index].clone() };
-            let transmissions = plan.transmissions.into_iter().map(|indices| indices.map(to_shard).collect());
-            if route == Route::Consensus {
-                (frame.kind, frame.id) = (FrameKind::Duplicate, plan.message_id);
-            }
-            if !plan.has_tcp_copy {
-                let fallback = Arc::new(TcpFallback { route, frame, schedule, is_used: false.into() });
-                return self.schedule_datagrams(transmissions, schedule, Some(fallback), now, output);
-            }
-            self.schedule_datagrams(transmissions, schedule, None, now, output);
-        }
-        self.send_queues[route as usize].push_frame(frame, schedule, link_delay);
     }
 
-    fn schedule_datagrams(
-        self: &Arc<Self>,
-        transmissions: impl IntoIterator<Item = Vec<Shard>>,
-        Schedule { is_low_priority, extra_delay, .. }: Schedule,
-        fallback: Option<Arc<TcpFallback>>,
-        now: Instant,
-        output: &mut Vec<Transmission>,
-    ) {
-        if extra_delay.is_zero() {
-            *self.datagram_time.lock() = Some(now);
+    /// Records that the [`FrameKind::Duplicate`] with `id` has arrived on `route`, and returns whether it is the first copy.
+    pub(crate) fn mark_delivered(&self, route: Route, id: u32) -> bool {
+        let mut path = self.path.lock();
+        if route == Route::Bulk {
+            path.segment_receiver.mark_delivered(id)
+        } else {
+            path.reassembler.mark_delivered(id)
         }
-        let first_release_time = now + self.faults.get_delay(&self.peer) + extra_delay;
-        output.extend((0..).zip(transmissions).map(|(index, shards)| Transmission {
-            session: self.clone(),
-            shards,
-            release_time: first_release_time + index * REPEAT_DELAY,
-            is_low_priority,
-            is_first: index == 0,
-            fallback: fallback.clone(),
-        }));
     }
 
     pub(crate) fn record_receipt(&self, route: Route) {
@@ -358,6 +277,8 @@ impl Session {
         }
         if self.datagram_time.lock().is_none_or(|time| now - time >= CONSENSUS_LIMITS.heartbeat_interval) {
             self.schedule_datagrams([Vec::new(), Vec::new()], Schedule::default(), None, now, output);
+        } else if self.path.lock().segment_receiver.is_receipt_due(now) {
+            self.schedule_datagrams([Vec::new()], Schedule::default(), None, now, output);
         }
         if let Some(shards) = self.path.lock().start_size_probe(now) {
             self.schedule_datagrams([shards], Schedule::default(), None, now, output);
@@ -380,7 +301,7 @@ impl Session {
             attributes: self.attributes.clone(),
             round_trip: ping.estimate_round_trip(),
             clock_offset_ms: ping.estimate_clock_offset_ms(),
-            datagram_state: self.path.lock().get_state(Instant::now()),
+            datagram_state: self.path.lock().summarize_state(Instant::now()),
         }
     }
 }
