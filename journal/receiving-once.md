@@ -68,7 +68,8 @@ order. The lines fell by only 14%, or 19% without the migrations of both: settle
 - A resumed snapshot of a terminal's memory releases again. [Two further cases](earlier-consumers.md) have no fix by design: two running copies of a bridge's store, and
   a bridge of 0.5.0 that its operator has declared gone.
 - The npm watcher and the C library keep their start check, [for a measured reason](earlier-consumers.md#the-start-check-of-npm-and-c).
-- The seeded tests cover SQLite stores. Sinks have tests with mock gateways and with PostgreSQL.
+- The seeded test of sinks runs the real consumer on a sink in memory, so only the scripted tests cover the SQL of PostgreSQL. It has no wrong clocks and no stranger's assignment, which the model of SQLite stores has.
+  400 seeds passed, and each of four disabled rules fails seed 0 or 1. Its first two failures were refusals that its operator did not handle: a `--first-sequence` that a later assignment had outdated, and one that no gateway proved.
 - The bridge of `devnet` and `bench` is assigned by a hidden method, without a transaction, so that its sequence numbers equal the load's.
 - No process test releases sales under random kills: `each_row_is_paid_and_fulfilled_once_…` imports its invoices, which are now only recorded.
 

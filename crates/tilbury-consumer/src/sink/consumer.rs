@@ -13,6 +13,7 @@ use tilbury_terminal::ownership::{AssignmentSearch, LaneStatus, Ownership};
 use super::interface::{PaymentSink, SinkCursor, SinkError};
 use super::setup::SinkSetup;
 use crate::error::PositionError;
+use crate::guard::Guard;
 use crate::payment::{LaneId, Payment, PaymentRecord, can_extend_group, list_payments, report_foreign_payments};
 use crate::queries::{self, has_refusal, is_abandoned};
 
@@ -148,8 +149,15 @@ impl<S: PaymentSink> SinkConsumer<S> {
     /// Continues `search` with the pending events, and activates the sink at its assignment.
     async fn continue_search(&mut self, mut search: AssignmentSearch) -> Result<Event, SinkError> {
         let cursor = self.cursor.expect("a search starts at a cursor");
+        let store_id = search.get_ownership().store_id;
+        let is_examined = |assigned_store: &_| *assigned_store == store_id || Guard::Inheritance.is_enabled();
         for payment in self.list_pending_payments() {
-            let Some(activation) = search.examine_payment(payment.get_assigned_store()) else { continue };
+            let assigned_store = if Guard::Assignment.is_enabled() {
+                payment.get_assigned_store().filter(is_examined)
+            } else {
+                Some(store_id)
+            };
+            let Some(activation) = search.examine_payment(assigned_store) else { continue };
             if search.has_disputed_backlog() {
                 // Another process can have adopted the backlog meanwhile.
                 if self.read_cursor().await? != cursor {
@@ -180,7 +188,7 @@ impl<S: PaymentSink> SinkConsumer<S> {
         }
         self.search = Some(search);
         let mut event = self.pending_events.drain(..).next_back().expect("a group has an event");
-        let Ownership { store_id, status } = search.get_ownership();
+        let status = search.get_ownership().status;
         event.kind = match event.kind {
             _ if is_audit && status == LaneStatus::Replaced => {
                 return Err(PositionError::Replaced { store_id, assignment_sequence: cursor.next_sequence }.into());
@@ -188,7 +196,7 @@ impl<S: PaymentSink> SinkConsumer<S> {
             _ if is_audit => EventKind::Unassigned(store_id),
             EventKind::Subscribed | EventKind::Receipts(_) => EventKind::Advanced,
             // The gap can have an assignment.
-            EventKind::Gap(range) => {
+            EventKind::Gap(range) if Guard::BridgeGap.is_enabled() => {
                 self.subscription = None;
                 EventKind::Gap(range)
             }
@@ -296,7 +304,9 @@ impl<S: PaymentSink> SinkConsumer<S> {
         payments: &[Payment],
     ) -> Result<Option<(Vec<PaymentRecord>, SinkCursor)>, SinkError> {
         let ownership = cursor.ownership.ok_or(SinkError::NeedsUpgrade)?;
-        let is_own = |payment: &&Payment| !ownership.is_replaced_by(payment.sequence, payment.get_assigned_store());
+        let is_own = |payment: &&Payment| {
+            !(ownership.is_replaced_by(payment.sequence, payment.get_assigned_store()) && Guard::Successor.is_enabled())
+        };
         let chunk = &payments[..payments.iter().take(self.max_commit_length).take_while(is_own).count()];
         let new_cursor = match chunk.last() {
             Some(last) => SinkCursor { next_sequence: last.sequence + 1, height: last.block.height, ..cursor },

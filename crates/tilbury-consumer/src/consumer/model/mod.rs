@@ -9,4 +9,5 @@ mod clocks;
 mod process;
 mod sales;
 mod seeds;
+mod sinks;
 mod till;

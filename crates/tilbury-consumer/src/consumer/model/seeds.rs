@@ -11,7 +11,12 @@ pub(super) fn create_directory() -> tempfile::TempDir {
 
 /// Panics with the first result of `find_violation`.
 pub(super) fn assert_no_violation(find_violation: fn(u64) -> Option<String>) {
-    let seed_count = std::env::var("CONSUMER_SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
+    assert_no_violation_in(DEFAULT_SEED_COUNT, find_violation);
+}
+
+/// As [`assert_no_violation`], with `default_seed_count` seeds unless the environment selects another number.
+pub(super) fn assert_no_violation_in(default_seed_count: u64, find_violation: fn(u64) -> Option<String>) {
+    let seed_count = std::env::var("CONSUMER_SEED_COUNT").map_or(default_seed_count, |count| count.parse().unwrap());
     if let Some(violation) = (0..seed_count).into_par_iter().find_map_first(find_violation) {
         panic!("{violation}");
     }
