@@ -50,6 +50,9 @@ pub enum Gossip {
     BatchOffer(Hash),
     /// Asks for the [`Gossip::Batch`] of a [`Gossip::BatchOffer`].
     CanonicalRequest(Hash),
+    /// A message whose batch has only transactions that may wait behind newer ones in an overload. The mark can only delay
+    /// the batch, which its sender could do anyway.
+    Deferrable(Box<Gossip>),
 }
 
 /// The encoding of [`Gossip`]. Variants are kind tags: append new ones and never reorder them.
@@ -72,6 +75,13 @@ enum WireMessage<'a> {
 
 /// The kind tag of [`WireMessage::CompactBatch`].
 const COMPACT_BATCH_TAG: u8 = 10;
+/// The byte that precedes the inner message of [`Gossip::Deferrable`]. It is no tag of [`WireMessage`].
+const DEFERRABLE_PREFIX: u8 = 0xff;
+
+/// Returns the encoding of [`Gossip::Deferrable`] with the encoded `message`.
+pub(crate) fn mark_deferrable(message: &[u8]) -> Bytes {
+    [&[DEFERRABLE_PREFIX], message].concat().into()
+}
 
 /// The bytes of a batch in a message. Variants are tags: append new ones and never reorder them.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -132,7 +142,7 @@ pub enum GossipError {
 impl Gossip {
     /// Returns whether [`Self::decode`] may read accounts for `bytes`.
     pub fn reads_accounts(bytes: &[u8]) -> bool {
-        bytes.first() == Some(&COMPACT_BATCH_TAG)
+        matches!(bytes, [COMPACT_BATCH_TAG, ..] | [DEFERRABLE_PREFIX, COMPACT_BATCH_TAG, ..])
     }
 
     /// Decodes `bytes`, with the accounts of a recent `state` if the node has one. This hashes every transaction, so a
@@ -141,6 +151,15 @@ impl Gossip {
     /// # Errors
     /// Returns [`GossipError`] if the message is malformed or exceeds a limit.
     pub fn decode(chain_id: &ChainId, state: Option<&FinalizedState>, bytes: &[u8]) -> Result<Self, GossipError> {
+        match bytes {
+            [DEFERRABLE_PREFIX, bytes @ ..] => {
+                Ok(Self::Deferrable(Self::decode_unmarked(chain_id, state, bytes)?.into()))
+            }
+            _ => Self::decode_unmarked(chain_id, state, bytes),
+        }
+    }
+
+    fn decode_unmarked(chain_id: &ChainId, state: Option<&FinalizedState>, bytes: &[u8]) -> Result<Self, GossipError> {
         let decode_batch = |bytes: Cow<[u8]>| Batch::decode(chain_id, bytes.into_owned()).map(Arc::new);
         Ok(match decode(bytes)? {
             WireMessage::Batch(bytes) => Self::Batch(decode_batch(bytes)?),
@@ -198,6 +217,7 @@ impl Gossip {
             Self::OriginReport(origin) => WireMessage::OriginReport(*origin),
             Self::BatchOffer(digest) => WireMessage::BatchOffer(*digest),
             Self::CanonicalRequest(digest) => WireMessage::CanonicalRequest(*digest),
+            Self::Deferrable(message) => return mark_deferrable(&message.encode()),
             Self::CompactBatch(batch, hints) => {
                 return CompactEncoder::new(batch, |addresses| vec![None; addresses.len()]).encode_message(hints);
             }

@@ -107,7 +107,7 @@ impl BatchServer {
             }
         });
         if is_broadcast_due {
-            environment.relay_batch(batch, Vec::new());
+            environment.relay_batch(batch, Vec::new(), false);
         } else if is_echo_due {
             environment.send_message(vec![peer], &Gossip::Batch(batch.clone()));
         }

@@ -77,6 +77,7 @@ pub(crate) fn format_gossip(gossip: &Gossip) -> String {
         Gossip::RelayRequest(batch) => {
             format!("relay request {:.4} of weight {}", batch.get_digest(), batch.get_weight())
         }
+        Gossip::Deferrable(message) => format!("deferrable {}", format_gossip(message)),
         Gossip::BatchResponse(batch) => format!("requested batch {:.4}", batch.get_digest()),
         other => format_start(other),
     }

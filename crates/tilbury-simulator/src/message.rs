@@ -59,6 +59,7 @@ impl SentMessage {
                 | Gossip::CompactBatch(..)
                 | Gossip::BatchOffer(_)
                 | Gossip::RelayRequest(_)
+                | Gossip::Deferrable(_)
                 | Gossip::Operation(_),
             ) => {
                 return MessageKind::Gossip;

@@ -7,7 +7,7 @@ use tilbury_types::{BatchEntry, Height};
 
 use super::Origin;
 use super::gate::SMALL_SUBMISSION_SIZE;
-use super::usage::{Rank, RankTotals};
+use super::rank::{Rank, RankTotals};
 use crate::capacity::Capacity;
 use crate::environment::Environment;
 use crate::interface::{MempoolEffect, SubmitError, SubmitResult};

@@ -6,18 +6,11 @@
 //! within the factor of two between ranks.
 
 use super::Origin;
-use super::usage::{RANK_COUNT, Rank, RankTotals};
-use super::window::MAX_EXCESS_PERCENT;
+use super::rank::{Rank, RankSet, RankTotals};
 use crate::capacity::Capacity;
 use crate::environment::Environment;
 use crate::pool::BatchPool;
 
-/// The queue's limit, in percent of what the gateway sends per slot. A block opens the windows of all gateways at once,
-/// and each sees the others' batches only later. With this limit, all their queues together are no more than the excess
-/// that the window allows. The oldest transactions get half of what is sent, so the queue also takes at most a slot.
-const QUEUE_LIMIT_PERCENT: usize = MAX_EXCESS_PERCENT;
-/// A gateway that has sent nothing has no measured share, and is assumed to have this fraction of a block.
-const MIN_SHARE_DIVISOR: usize = 16;
 /// Factor by which the queue's limit is higher after verification. A refusal then would waste that work, so it only
 /// bounds what concurrent submissions add.
 const VERIFIED_LIMIT_FACTOR: usize = 2;
@@ -38,7 +31,7 @@ pub(super) struct Allowance {
 impl Allowance {
     /// Takes the room for a transaction with `rank` and `weight`, and returns whether there was any.
     pub(super) fn take_room(&mut self, rank: Rank, weight: usize) -> bool {
-        let has_room = self.free_weight > 0 || self.preceding_weights.sum_through(rank) < self.queue_limit;
+        let has_room = self.free_weight > 0 || self.preceding_weights.sum_competitors(rank) < self.queue_limit;
         if has_room {
             self.free_weight -= weight as isize;
             self.preceding_weights.0[rank.0] += weight;
@@ -57,8 +50,8 @@ impl Allowance {
         self.queue_limit *= VERIFIED_LIMIT_FACTOR;
     }
 
-    fn count_admitted_ranks(&self) -> usize {
-        if self.free_weight > 0 { RANK_COUNT } else { self.preceding_weights.count_ranks_below(self.queue_limit) }
+    fn find_admitted_ranks(&self) -> RankSet {
+        if self.free_weight > 0 { RankSet::ALL } else { self.preceding_weights.find_ranks_below(self.queue_limit) }
     }
 }
 
@@ -71,30 +64,34 @@ impl Origin {
     ) -> Allowance {
         let occupancy = self.measure_occupancy(environment, pool);
         let delivery_limit = &self.unsettled.relays.limit;
-        // Slow links would need many slots for the share that a gateway is assumed to have.
-        let min_queue_limit = capacity.get_block_limit().div_ceil(MIN_SHARE_DIVISOR).min(delivery_limit.get_weight());
+        // A block opens the windows of all gateways at once, and each sees the others' batches only later. With half of
+        // their shares, all their queues together are no more than the excess that the window allows.
+        let half_share = self.window.compute_half_share(environment, capacity, delivery_limit);
         // One large transaction can occupy full links for a whole slot, in which the gateway then sends nothing.
-        let min_queue_limit = self.window.measure_link_weight(environment, delivery_limit).unwrap_or(min_queue_limit);
+        let queue_limit = half_share.max(self.window.measure_link_weight(environment, delivery_limit).unwrap_or(0));
         Allowance {
             free_weight: self.window.compute_admissible_weight(environment, capacity, delivery_limit, occupancy),
             preceding_weights: *self.queue.get_weights(),
-            queue_limit: (self.window.get_sent_weight(environment) * QUEUE_LIMIT_PERCENT / 100).max(min_queue_limit),
+            queue_limit,
         }
     }
 
     /// Tells the [`super::AdmissionGate`] what [`Self::submit_entries`] would admit now.
     pub(super) fn publish_allowance(&mut self, environment: &Environment, pool: &BatchPool, capacity: &Capacity) {
         // With nothing in the queue or on its way there, no rank is refused, and the backlog need not be counted.
-        let (rank_counts, queue_percent) = if self.queue.is_empty() && self.submissions.is_empty() {
-            ([RANK_COUNT; 2], 0)
+        let (admitted_ranks, queue_percent) = if self.queue.is_empty() && self.submissions.is_empty() {
+            ([RankSet::ALL; 2], 0)
         } else {
             let mut allowance = self.measure_allowance(environment, pool, capacity);
-            let small_rank_count = allowance.count_admitted_ranks();
+            let small_ranks = allowance.find_admitted_ranks();
             allowance.add_unverified(&self.submissions.unverified_weights);
             let queue_percent = 100 * self.queue.get_total_weight() / allowance.queue_limit;
-            ([allowance.count_admitted_ranks(), small_rank_count], queue_percent)
+            ([allowance.find_admitted_ranks(), small_ranks], queue_percent)
         };
+        if admitted_ranks[0] != RankSet::ALL {
+            self.gate.record_refusal();
+        }
         let delay_percent = queue_percent.clamp(MIN_RETRY_DELAY_PERCENT, MAX_RETRY_DELAY_PERCENT) as u64;
-        self.gate.publish_state(rank_counts, 10 * delay_percent * environment.get_parameters().slot_duration_ms);
+        self.gate.publish_state(admitted_ranks, 10 * delay_percent * environment.get_parameters().slot_duration_ms);
     }
 }

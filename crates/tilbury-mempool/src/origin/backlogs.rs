@@ -8,7 +8,7 @@ use crate::pool::BatchPool;
 
 #[derive(Debug)]
 pub(super) struct Backlogs {
-    own_weight: usize,
+    pub(super) own_weight: usize,
     /// Those of the other origins, in ascending order.
     other_weights: Vec<usize>,
     /// The weight that blocks take up to and including this gateway's newest batch.

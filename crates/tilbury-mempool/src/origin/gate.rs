@@ -5,11 +5,12 @@
 //! gateway's own CPU, which no validator's report covers.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use tilbury_types::Address;
 
-use super::usage::{RANK_COUNT, Rank, RankTotals, UsageTable};
+use super::rank::{RANK_COUNT, RankSet, RankTotals};
+use super::usage::UsageTable;
 
 /// Size of the unanswered transactions per verifier thread: about 17,000 transfers, or 150 ms of that thread.
 const UNANSWERED_SIZE_PER_VERIFIER: usize = 3 << 20;
@@ -23,8 +24,10 @@ pub(super) const SMALL_SUBMISSION_SIZE: usize = 4096;
 #[derive(Debug)]
 pub struct AdmissionGate {
     pub(super) usage: UsageTable,
-    /// Number of ranks, from the lowest, for which the backlog has room: in a large submission, and in a small one.
-    admitted_rank_counts: [AtomicUsize; 2],
+    /// The [`RankSet`] for which the backlog has room: in a large submission, and in a small one.
+    admitted_ranks: [AtomicU64; 2],
+    /// Whether a transaction has lacked room since [`Self::take_refusal`].
+    has_refusal: AtomicBool,
     retry_delay_us: AtomicU64,
     /// The size of the transactions that have passed the gate and have no result yet.
     unanswered_sizes: [AtomicUsize; RANK_COUNT],
@@ -42,18 +45,28 @@ impl AdmissionGate {
     pub(super) fn new(usage: UsageTable, verifier_count: usize) -> Self {
         Self {
             usage,
-            admitted_rank_counts: [RANK_COUNT; 2].map(AtomicUsize::new),
+            admitted_ranks: [RankSet::ALL.0; 2].map(AtomicU64::new),
+            has_refusal: AtomicBool::new(false),
             retry_delay_us: AtomicU64::new(0),
-            unanswered_sizes: Default::default(),
+            unanswered_sizes: [0; RANK_COUNT].map(AtomicUsize::new),
             max_unanswered_size: UNANSWERED_SIZE_PER_VERIFIER * verifier_count.min(MAX_COUNTED_VERIFIER_COUNT),
         }
     }
 
-    pub(super) fn publish_state(&self, admitted_rank_counts: [usize; 2], retry_delay_us: u64) {
-        for (published_count, count) in self.admitted_rank_counts.iter().zip(admitted_rank_counts) {
-            published_count.store(count, Ordering::Relaxed);
+    pub(super) fn publish_state(&self, admitted_ranks: [RankSet; 2], retry_delay_us: u64) {
+        for (published_ranks, ranks) in self.admitted_ranks.iter().zip(admitted_ranks) {
+            published_ranks.store(ranks.0, Ordering::Relaxed);
         }
         self.retry_delay_us.store(retry_delay_us, Ordering::Relaxed);
+    }
+
+    pub(super) fn record_refusal(&self) {
+        self.has_refusal.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether a transaction has lacked room since the last call.
+    pub(super) fn take_refusal(&self) -> bool {
+        self.has_refusal.swap(false, Ordering::Relaxed)
     }
 
     /// Returns the time after which the retry of a refused transaction is worthwhile.
@@ -72,20 +85,22 @@ impl AdmissionGate {
         let max_size = self.max_unanswered_size * if is_small { 2 } else { 1 };
         let unanswered_sizes = RankTotals(self.unanswered_sizes.each_ref().map(|size| size.load(Ordering::Relaxed)));
         // A rank counts only itself and the lower ones, so a large sender cannot use up the CPU of smaller ones.
-        let rank_count = unanswered_sizes.count_ranks_below(max_size);
-        let first_refused_rank =
-            Rank(rank_count.min(self.admitted_rank_counts[usize::from(is_small)].load(Ordering::Relaxed)));
+        let RankSet(timely_bits) = unanswered_sizes.find_ranks_below(max_size);
+        let admitted_ranks = RankSet(timely_bits & self.admitted_ranks[usize::from(is_small)].load(Ordering::Relaxed));
         self.usage.warm_senders(transactions.clone().map(|(sender, _, _)| sender));
         let mut sizes = RankTotals::default();
         let admit_transaction = |(sender, weight, size)| {
             let rank = self.usage.find_rank(&sender, weight);
-            let is_admitted = rank < first_refused_rank;
+            let is_admitted = admitted_ranks.contains_rank(rank);
             if is_admitted {
                 sizes.0[rank.0] += size;
             }
             is_admitted
         };
-        let verdicts = transactions.map(admit_transaction).collect();
+        let verdicts = Vec::from_iter(transactions.map(admit_transaction));
+        if verdicts.contains(&false) {
+            self.record_refusal();
+        }
         for (total, size) in self.unanswered_sizes.iter().zip(sizes.0).filter(|(_, size)| *size > 0) {
             total.fetch_add(size, Ordering::Relaxed);
         }
@@ -109,7 +124,7 @@ mod tests {
 
     #[test]
     fn unanswered_work_refuses_its_own_rank_but_neither_a_smaller_sender_nor_a_small_submission() {
-        let gate = Arc::new(AdmissionGate::new(UsageTable::new(Some(0), 1), 1));
+        let gate = Arc::new(AdmissionGate::new(UsageTable::new(Some(0), 750, 1), 1));
         let [large_sender, small_sender] = [0, 1].map(derive_keyless_address);
         gate.usage.record_acceptance(&large_sender, 1000);
         let admit_transaction = |sender, size| gate.clone().admit_transactions(std::iter::once((sender, 1, size)));

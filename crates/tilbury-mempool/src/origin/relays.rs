@@ -133,19 +133,25 @@ impl Relays {
         }
     }
 
-    pub(super) fn send_batch(&mut self, environment: &mut Environment, batch: &Arc<Batch>) {
+    pub(super) fn send_batch(&mut self, environment: &mut Environment, batch: &Arc<Batch>, is_deferrable: bool) {
         let now_us = environment.time.monotonic_us;
         self.excluded.retain(|relay, _| environment.find_peer(relay).is_some());
         self.busy.retain(|relay| self.excluded.contains_key(relay));
-        self.send_through_relay(environment, batch, 1);
+        self.send_through_relay(environment, batch, 1, is_deferrable);
         if let Some((&relay, probe_us)) = self.excluded.iter_mut().find(|(_, probe_us)| **probe_us <= now_us) {
             *probe_us = now_us + PROBE_INTERVAL_US;
-            self.request_relay(environment, batch, relay, None);
+            self.request_relay(environment, batch, relay, None, is_deferrable);
         }
     }
 
     /// Sends `batch` to a random one of the best relays, or to all peers if no validator is connected.
-    fn send_through_relay(&mut self, environment: &mut Environment, batch: &Arc<Batch>, attempt_count: u8) {
+    fn send_through_relay(
+        &mut self,
+        environment: &mut Environment,
+        batch: &Arc<Batch>,
+        attempt_count: u8,
+        is_deferrable: bool,
+    ) {
         let list_awaited = |relay: NetworkKey| self.awaited.iter().filter(move |echo| echo.relay == relay);
         // A standby validator relays at every load, so that its connections have grown their windows when it gets a seat.
         let mut peers = Vec::from_iter(environment.peers.iter().filter(|peer| environment.is_active_validator(peer)));
@@ -175,7 +181,7 @@ impl Relays {
         let max_delay_us = relays.iter().min().map_or(0, |(delay_us, _)| delay_us + TOLERANCE_US);
         relays.retain(|(delay_us, _)| *delay_us <= max_delay_us);
         match relays.choose(&mut environment.random) {
-            Some((_, relay)) => self.request_relay(environment, batch, *relay, Some(attempt_count)),
+            Some((_, relay)) => self.request_relay(environment, batch, *relay, Some(attempt_count), is_deferrable),
             None => environment.broadcast_batch(batch),
         }
     }
@@ -186,6 +192,7 @@ impl Relays {
         batch: &Arc<Batch>,
         relay: NetworkKey,
         attempt_count: Option<u8>,
+        is_deferrable: bool,
     ) {
         let round_trip_us = environment.find_peer(&relay).and_then(|peer| peer.round_trip_us).unwrap_or(0);
         let earliest_us = environment.time.monotonic_us + round_trip_us;
@@ -199,7 +206,10 @@ impl Relays {
             departure,
             oversized_duration_us: self.limit.find_oversized_duration_us(batch),
         });
-        environment.send_message(vec![relay], &Gossip::RelayRequest(batch.clone()));
+        let request = Gossip::RelayRequest(batch.clone());
+        let is_marked = is_deferrable
+            && environment.find_peer(&relay).is_some_and(|peer| peer.version.decodes_version_6_messages());
+        environment.send_message(vec![relay], &if is_marked { Gossip::Deferrable(request.into()) } else { request });
     }
 
     /// Records that `peer` sent the batch `digest`.
@@ -256,8 +266,8 @@ impl Relays {
             // A relay can send the echo and nothing else, so a repetition must not take the same path again.
             let proposers = if attempt_count == 0 { &environment.next_proposers[..] } else { &[] };
             match proposers.choose(&mut environment.random) {
-                Some(&(_, proposer)) => self.request_relay(environment, &batch, proposer, Some(1)),
-                None => self.send_through_relay(environment, &batch, attempt_count + 1),
+                Some(&(_, proposer)) => self.request_relay(environment, &batch, proposer, Some(1), false),
+                None => self.send_through_relay(environment, &batch, attempt_count + 1, false),
             }
         }
     }

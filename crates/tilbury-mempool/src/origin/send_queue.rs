@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 
 use tilbury_types::BatchEntry;
 
-use super::usage::{RANK_COUNT, Rank, RankTotals};
+use super::rank::{RANK_COUNT, Rank, RankTotals};
 
 /// Accepted transactions, in the order in which they enter batches.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct SendQueue {
     /// The transactions of each rank, each with its index in the order of arrival.
     queues: [VecDeque<(u64, BatchEntry)>; RANK_COUNT],
@@ -20,6 +20,13 @@ pub(super) struct SendQueue {
     arrival_count: u64,
     /// It is positive while the oldest transactions have had less than their share.
     oldest_credit: isize,
+}
+
+impl Default for SendQueue {
+    fn default() -> Self {
+        let queues = std::array::from_fn(|_| VecDeque::new());
+        Self { queues, weights: RankTotals::default(), total_weight: 0, arrival_count: 0, oldest_credit: 0 }
+    }
 }
 
 impl SendQueue {
@@ -33,11 +40,6 @@ impl SendQueue {
 
     pub(super) fn get_weights(&self) -> &RankTotals {
         &self.weights
-    }
-
-    /// Returns the weight that [`Self::take_entries`] must take to include the transactions up to `rank`.
-    pub(super) fn measure_turn(&self, rank: Rank) -> usize {
-        2 * self.weights.sum_through(rank)
     }
 
     pub(super) fn push_entry(&mut self, entry: BatchEntry, rank: Rank) {
@@ -71,6 +73,15 @@ impl SendQueue {
     /// Removes the next transactions until they weigh `min_weight`. A rank waits while its first transaction weighs more
     /// than `max_entry_weight`.
     pub(super) fn take_entries(&mut self, min_weight: usize, max_entry_weight: usize) -> Vec<BatchEntry> {
+        self.take_in_turns(min_weight, max_entry_weight, true)
+    }
+
+    /// As [`Self::take_entries`], but only by rank. The oldest transactions get as much of what follows.
+    pub(super) fn take_lowest_ranks(&mut self, min_weight: usize, max_entry_weight: usize) -> Vec<BatchEntry> {
+        self.take_in_turns(min_weight, max_entry_weight, false)
+    }
+
+    fn take_in_turns(&mut self, min_weight: usize, max_entry_weight: usize, has_oldest: bool) -> Vec<BatchEntry> {
         let remaining_weight = self.total_weight.saturating_sub(min_weight);
         let mut entries = Vec::new();
         let mut lowest_index = 0;
@@ -78,7 +89,7 @@ impl SendQueue {
             let Some((_, index)) = self.iterate_heads(lowest_index, max_entry_weight).next() else { break };
             lowest_index = index;
             // The order does not matter to transactions that all leave now.
-            let is_turn_of_oldest = self.oldest_credit > 0 && remaining_weight > 0;
+            let is_turn_of_oldest = has_oldest && self.oldest_credit > 0 && remaining_weight > 0;
             let oldest_head = is_turn_of_oldest.then(|| self.iterate_heads(lowest_index, max_entry_weight).min());
             let index = oldest_head.flatten().map_or(lowest_index, |(_, index)| index);
             let (_, entry) = self.queues[index].pop_front().expect("the chosen queue is not empty");

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tilbury_types::{BatchEntry, Height};
 
-use super::usage::RankTotals;
+use super::rank::RankTotals;
 use crate::environment::Environment;
 use crate::interface::SubmitResult;
 use crate::verification::{SubmissionId, Task};

@@ -10,8 +10,10 @@ use tilbury_types::{Batch, NetworkKey};
 pub(crate) struct Pending {
     /// The peer that sent it first, or this node.
     pub(crate) origin: NetworkKey,
-    /// Its position in the order of arrival.
+    /// Its position in the order of arrival, which is later if it is deferrable.
     pub(crate) sequence: u64,
+    /// See [`crate::Gossip::Deferrable`].
+    pub(crate) is_deferrable: bool,
     pub(crate) arrival_us: u64,
     pub(crate) fee_status: FeeStatus,
     /// Number of fee checks that it has failed.

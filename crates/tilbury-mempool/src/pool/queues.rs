@@ -89,7 +89,7 @@ impl OriginQueues {
     pub(super) fn find_unchecked(&self) -> Option<(Hash, bool)> {
         let heads = self.iter().filter_map(|queue| Some((queue.unchecked.len(), queue.unchecked.first_key_value()?)));
         let (_, (_, digest)) = heads.min_by_key(|&(batch_count, (&(is_broadcast, sequence), _))| {
-            (is_broadcast || batch_count > MAX_URGENT_REQUEST_COUNT, sequence + 2 * batch_count as u64)
+            (is_broadcast || batch_count > MAX_URGENT_REQUEST_COUNT, sequence + 4 * batch_count as u64)
         })?;
         let has_relay_request = self.iter().any(|queue| queue.unchecked.keys().next().is_some_and(|key| !key.0));
         Some((*digest, has_relay_request))

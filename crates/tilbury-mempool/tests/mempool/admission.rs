@@ -133,12 +133,12 @@ fn backlog_above_the_capacity_is_refused_before_verification_until_a_block_takes
     let sent_count: usize = batches.iter().map(|batch| batch.get_weight()).sum();
     assert_eq!(sent_count, accepted_count);
     // The queue behind the window takes half of what the gateway has sent in a slot.
-    let further_count = node.submit_entries(&build_entries(3, 1000..5000)).iter().flatten().count();
+    let further_count = node.submit_entries(&build_entries(2, 1000..5000)).iter().flatten().count();
     assert_eq!(further_count, sent_count / 2);
-    assert_eq!((node.submit_entries(&entries[3999..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 2));
+    assert_eq!((node.submit_entries(&entries[2999..3000]), node.job_count), (vec![Err(SubmitError::Overloaded)], 2));
     let first_block = node.ledger.filter_batches(&node.head.hash, batches);
     node.extend_head(&first_block);
-    assert_eq!(node.submit_entries(&entries[3999..]), [Ok(*entries[3999].get_id())]);
+    assert_eq!(node.submit_entries(&entries[2999..3000]), [Ok(*entries[2999].get_id())]);
 }
 
 #[test]

@@ -106,3 +106,17 @@ fn message_needs_one_hint_per_signature() {
         assert_eq!(Gossip::decode(&CHAIN_ID, None, &payload), Err(expected));
     }
 }
+
+#[test]
+fn relay_repeats_the_deferrable_mark_only_to_peers_that_decode_it() {
+    let genesis = GenesisBuilder::new(4, 0, FUNDED_COUNT).build();
+    let chain_id = genesis.0.compute_chain_id();
+    let batch = to_batch(&[sign_chain_transfer(&chain_id, 1, 0, get_address(0), 1)]);
+    let mut node = start_mixed_validator(&genesis);
+    node.receive_message(4, Gossip::Deferrable(Gossip::RelayRequest(batch.clone()).into()));
+    let recipients = Vec::from_iter(node.sent.iter().map(|(peers, _)| peers.clone()));
+    assert_eq!(recipients, [[0, 2, 3, 4, 5].map(get_peer).to_vec(), vec![get_peer(1)]]);
+    let marked = Gossip::Deferrable(Gossip::Batch(batch.clone()).into());
+    assert_eq!(node.payloads, [marked.encode(), Gossip::Batch(batch).encode()]);
+    assert!(Gossip::decode(&chain_id, None, &Gossip::Deferrable(marked.into()).encode()).is_err());
+}

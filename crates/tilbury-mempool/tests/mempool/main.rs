@@ -2,6 +2,7 @@
 
 mod admission;
 mod blocks;
+mod cluster;
 mod compound;
 mod dissemination;
 mod fairness;

@@ -99,6 +99,8 @@ pub(crate) struct Node {
     /// Number of batch jobs, submission jobs and operation jobs that were run.
     pub(crate) job_count: usize,
     pub(crate) sent: Vec<(Vec<NetworkKey>, Gossip)>,
+    /// The batches of `sent` that were marked as [`Gossip::Deferrable`].
+    pub(crate) deferrable_digests: HashSet<Hash>,
     /// The probes and capacity reports, which `sent` omits.
     pub(crate) periodic_messages: Vec<Gossip>,
     /// The encodings of all sent messages.
@@ -142,6 +144,7 @@ impl Node {
             job_count,
             sent,
             periodic_messages,
+            deferrable_digests: HashSet::new(),
             payloads: Vec::new(),
             fetch_inputs,
             effects,
@@ -166,9 +169,15 @@ impl Node {
                 (MempoolEffect::Verify(job), None) => self.run_job(job),
                 (MempoolEffect::Send(outbound), _) => {
                     self.payloads.push(outbound.payload.to_vec());
-                    match Gossip::decode(&self.chain_id, Some(self.mempool.get_finalized_state()), &outbound.payload)
-                        .unwrap()
-                    {
+                    let state = Some(self.mempool.get_finalized_state());
+                    let mut message = Gossip::decode(&self.chain_id, state, &outbound.payload).unwrap();
+                    if let Gossip::Deferrable(inner) = message {
+                        message = *inner;
+                        if let Gossip::Batch(batch) | Gossip::RelayRequest(batch) = &message {
+                            self.deferrable_digests.insert(batch.get_digest());
+                        }
+                    }
+                    match message {
                         message @ (Gossip::Probe(_) | Gossip::Capacity(_)) => self.periodic_messages.push(message),
                         Gossip::RelayRequest(batch) if self.has_timely_relays => {
                             echoes.push(MempoolInput::Received(outbound.to[0], Gossip::Batch(batch.clone())));

@@ -157,3 +157,17 @@ fn announced_flood_displaces_no_batch_that_arrives_before_the_slot() {
     append_batches(&mut batches, node.select_batches(), BLOCK_LIMIT);
     assert_eq!(node.ledger.filter_batches(&node.head.hash, batches), [&flood[..2], &[other]].concat());
 }
+
+#[test]
+fn deferrable_batch_waits_for_newer_ones_but_not_for_ever_and_a_later_mark_changes_nothing() {
+    let (mut node, entries) = (Node::start_validator(), build_entries(1, 0..2100));
+    let batches = Vec::from_iter(entries.chunks(1).map(to_batch));
+    let mark_batch = |index: usize| Gossip::Deferrable(Gossip::Batch(batches[index].clone()).into());
+    node.receive_message(4, mark_batch(0));
+    batches[1..3].iter().for_each(|batch| node.receive_batch(4, batch));
+    node.receive_message(5, mark_batch(1));
+    assert!(node.select_batches() == [1, 2, 0].map(|index| batches[index].clone()));
+    batches[3..].iter().for_each(|batch| node.receive_batch(4, batch));
+    node.extend_head(&batches[1..=2048]);
+    assert!(node.select_batches()[0] == batches[0]);
+}
