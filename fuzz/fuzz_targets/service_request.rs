@@ -46,8 +46,13 @@ static SERVICE: LazyLock<(Runtime, Client, String, MockGateway)> = LazyLock::new
         let (client, driver) = connection.await.unwrap();
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, timeout) = (listener.local_addr().unwrap(), Duration::from_millis(5));
-        let config =
-            ServiceConfig { token: TOKEN.into(), read_only_token: None, max_request_rate: NonZeroU32::MAX, max_pending_count: 100, timeout };
+        let config = ServiceConfig {
+            token: TOKEN.into(),
+            read_only_token: None,
+            max_request_rate: NonZeroU32::MAX,
+            max_pending_count: 100,
+            timeout,
+        };
         tokio::spawn(driver);
         tokio::spawn(serve_requests(listener, client, config));
         address

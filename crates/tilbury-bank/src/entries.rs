@@ -8,8 +8,7 @@ use std::collections::HashMap;
 use axum::http::StatusCode;
 use tilbury_payer::{FinalReceipt, OrderId};
 use tilbury_service::{
-    ReasonCode, Result, ReturnOutcome, ReturnRequest, ServiceError, load_asset, require_receipt, return_receipt,
-    send_return,
+    Result, ReturnOutcome, ReturnRequest, ServiceError, load_asset, require_receipt, return_receipt, send_return,
 };
 use tilbury_types::{TransactionId, Transfer};
 
@@ -157,16 +156,16 @@ impl Bank {
         send_return(payer, receipt, proposal.sender_account, request.reason, reference.to_bytes()).await
     }
 
-    /// Calls [`Self::return_transfer`] for the credit of the payment `uetr` of `debtor_agent`.
+    /// Returns the receipt that has credited the payment `uetr` of `debtor_agent`.
     ///
     /// # Errors
-    /// As that, and with the code `not_found` if no replica has reported such a credit.
-    pub async fn return_payment(&self, debtor_agent: &Bic, uetr: Uetr, reason: ReasonCode) -> Result<ReturnOutcome> {
+    /// Returns [`ServiceError`], with the code `not_found` if no replica has reported such a credit.
+    pub async fn find_credit(&self, debtor_agent: &Bic, uetr: Uetr) -> Result<FinalReceipt> {
         let id = self.0.store.received.find_matched_receipt(&format_credit_match(debtor_agent, uetr)).await?;
         let id = id.ok_or_else(|| {
             let message = format!("the feed has reported no credit of {debtor_agent} with this UETR");
             ServiceError::new(StatusCode::NOT_FOUND, "not_found", message)
         })?;
-        self.return_transfer(&id, ReturnRequest { reason, to: None }).await
+        require_receipt(&self.0.payer, &id).await
     }
 }

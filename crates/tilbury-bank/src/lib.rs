@@ -34,7 +34,7 @@ pub use identifiers::{
 pub use messages::Beneficiary;
 pub use payment::{
     AccountId, Birth, Entry, Exchange, MAX_ADDRESS_LINE_COUNT, Party, Payment, PaymentOutcome, PaymentStatus,
-    PostalAddress,
+    PostalAddress, check_details,
 };
 pub use proposing::LookupOutcome;
 pub use reference::PaymentReference;

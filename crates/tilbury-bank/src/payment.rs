@@ -1,6 +1,8 @@
 //! A payment between the customers of two institutions, and its outcome. The fields and their lengths are those of the
 //! credit transfer of ISO 20022, pacs.008.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tilbury_api::AmountView;
 use tilbury_service::ReasonCode;
@@ -132,6 +134,26 @@ pub struct Payment {
     /// The text for the creditor.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub remittance: Option<Text140>,
+    /// Further texts, by their paths in a pacs.008, such as `UltmtDbtr/Nm`. There are at most 100, with 8 KiB in all.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "deserialize_details")]
+    pub details: BTreeMap<Text140, Text140>,
+}
+
+/// Checks that `details` leave room for the rest of a proposal.
+///
+/// # Errors
+/// Returns the message that names the limits of [`Payment::details`].
+pub fn check_details(details: &BTreeMap<Text140, Text140>) -> Result<(), &'static str> {
+    let size: usize = details.iter().map(|(path, text)| path.as_str().len() + text.as_str().len()).sum();
+    let is_valid = details.len() <= 100 && size <= 8 * 1024;
+    if is_valid { Ok(()) } else { Err("a payment can have at most 100 further details, with 8 KiB in all") }
+}
+
+fn deserialize_details<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<BTreeMap<Text140, Text140>, D::Error> {
+    let details = BTreeMap::deserialize(deserializer)?;
+    check_details(&details).map(|()| details).map_err(serde::de::Error::custom)
 }
 
 /// How a payment has ended. Only `paid` has moved the amount, and no status ever changes.

@@ -134,7 +134,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         let mut extension = ServiceExtension::default();
         if let Some(config) = bank_config {
             let bank = Bank::open(client.clone(), config).await?;
-            extension = bank.build_extension();
+            extension = tilbury_iso20022_service::add_requests(bank.build_extension(), &bank, service_config.timeout);
             let listener = bind_socket(arguments.bank.participant_listen)?.listen(LISTEN_BACKLOG)?;
             servers.spawn(bank.serve_participants(listener));
         }
