@@ -4,6 +4,7 @@ import base64
 import hmac
 import sys
 import time
+from collections.abc import Callable
 from decimal import ROUND_UP, Decimal
 from pathlib import Path
 
@@ -65,11 +66,11 @@ async def read_question(request: web.Request, secret: bytes) -> Json:
     return question
 
 
-def run_hook(host: str, port: int, secret_path: Path) -> None:
+def run_hook(host: str, port: int, secret_path: Path, get_answer: Callable[[Json], Json]) -> None:
     secret = base64.b64decode(secret_path.read_text())
 
     async def handle_request(request: web.Request) -> web.Response:
-        return web.json_response(answer_question(await read_question(request, secret)))
+        return web.json_response(get_answer(await read_question(request, secret)))
 
     application = web.Application()
     application.router.add_post("/", handle_request)
@@ -77,4 +78,4 @@ def run_hook(host: str, port: int, secret_path: Path) -> None:
 
 
 if __name__ == "__main__":
-    run_hook(sys.argv[1], int(sys.argv[2]), Path(sys.argv[3]))
+    run_hook(sys.argv[1], int(sys.argv[2]), Path(sys.argv[3]), answer_question)

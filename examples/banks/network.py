@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 from pathlib import Path
 
 from client import Json
@@ -116,6 +117,11 @@ class Network:
             raise RuntimeError(f"tilbury {' '.join(arguments)}: {output.stdout + output.stderr!r}")
         result: Json = json.loads(output.stdout.splitlines()[-1])
         return result
+
+    def fetch_balances(self, account: str) -> dict[str, Decimal]:
+        """Returns the proven balances, from a program that shares no state with a service."""
+        balances = self.run_tilbury("balance", *self.chain, account)["balances"]
+        return {balance["asset"]: Decimal(balance["value"]) for balance in balances}
 
     def generate_key(self, path: str) -> str:
         arguments = ["key", "generate", "--unencrypted", "--kind", "account", "--output", path]

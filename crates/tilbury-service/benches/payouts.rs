@@ -1,4 +1,4 @@
-//! Offers keyed payouts or exchanges open-loop to replicas of `tilbury serve`, or to the SDK, and prints their latency as JSON.
+//! Offers keyed payouts, exchanges or payments between banks open-loop to replicas of `tilbury serve`, or to the SDK, and prints their latency as JSON.
 //!
 //! Latency counts from each payout's intended send time, and is infinite for one that is not proven as paid.
 
@@ -41,6 +41,9 @@ struct Arguments {
     /// The account of --service, which pays 0.01 USD per exchange and gets as much back.
     #[arg(long, requires = "dealer")]
     customer: Option<Address>,
+    /// The JSON of a payment between banks, which each order then is, instead of a payout to --to.
+    #[arg(long, requires = "service", conflicts_with = "dealer", value_parser = |text: &str| text.parse::<Value>())]
+    bank_payment: Option<Value>,
     #[arg(long)]
     count: u32,
     /// Payouts per second.
@@ -83,6 +86,7 @@ fn build_transfer(recipient: Address) -> Value {
 enum Interface {
     Service(Service),
     Exchange { service: Service, dealer: Service, customer: Address },
+    Bank { service: Service, payment: Value },
     Sdk(Payer),
 }
 
@@ -92,6 +96,9 @@ impl Interface {
             let token =
                 tilbury_keys::read_secret_file(arguments.token_file.as_ref().ok_or("--token-file is required")?)?;
             let service = Service::connect(&arguments.service, &token)?;
+            if let Some(payment) = arguments.bank_payment.clone() {
+                return Ok(Self::Bank { service, payment });
+            }
             return Ok(match arguments.customer {
                 Some(customer) => {
                     Self::Exchange { service, dealer: Service::connect(arguments.dealer.as_slice(), &token)?, customer }
@@ -120,6 +127,7 @@ impl Interface {
                 let quote = dealer.send_request(index, Method::POST, "quotes", &offer).await?["quote"].take();
                 service.put_order(index, &format!("exchanges/{key}"), &json!({ "quote": quote })).await
             }
+            Self::Bank { service, payment } => service.put_order(index, &format!("bank/payments/{key}"), payment).await,
             Self::Sdk(client) => {
                 let asset = find_asset(&client.get_governance().assets, "USD")?;
                 let transfer =
