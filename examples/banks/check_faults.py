@@ -101,10 +101,7 @@ class FaultInjector:
     async def inject_faults(self) -> None:
         await asyncio.gather(self.kill_replicas(), self.crash_database())
         for participant in self.network.participants:
-            for replica in participant.replicas:
-                replica.kill_process()
-                replica.start_process()
-                await asyncio.to_thread(replica.wait_until_listening)
+            await asyncio.to_thread(participant.restart_replicas)
 
 
 class Record:

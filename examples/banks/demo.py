@@ -80,7 +80,6 @@ def run_command() -> None:
     parser.add_argument("--keep", action="store_true", help="keep everything running until Ctrl-C")
     parser.add_argument("--replicas", type=int, default=1, choices=range(1, 5))
     arguments = parser.parse_args()
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     print("Starting a chain, two banks and a dealer.\n", flush=True)
     with start_network(arguments.tilbury, Options(replica_count=arguments.replicas)) as network:
         asyncio.run(run_demo(network))

@@ -5,6 +5,7 @@ import json
 import os
 import random
 import secrets
+import signal
 import socket
 import subprocess
 import sys
@@ -80,6 +81,13 @@ class Participant:
 
     def list_urls(self) -> list[str]:
         return [replica.url for replica in self.replicas]
+
+    def restart_replicas(self) -> None:
+        for replica in self.replicas:
+            replica.kill_process()
+            replica.start_process()
+        for replica in self.replicas:
+            replica.wait_until_listening()
 
 
 class Network:
@@ -243,6 +251,8 @@ class Network:
 def start_network(tilbury: str, options: Options) -> Iterator[Network]:
     """Runs a network in a temporary directory, which is the current one meanwhile."""
     tilbury = str(Path(tilbury).resolve())
+    # The nodes and the database server would outlive a process that a signal ends at once.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ExitStack() as resources:
         directory = resources.enter_context(tempfile.TemporaryDirectory(prefix="tilbury-banks-"))
         resources.callback(os.chdir, Path.cwd())

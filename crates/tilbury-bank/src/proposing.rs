@@ -4,9 +4,9 @@ use axum::http::StatusCode;
 use futures_util::future::OptionFuture;
 use serde::Serialize;
 use tilbury_client::get_unix_time_ms;
-use tilbury_payer::{OrderId, Quote};
+use tilbury_payer::{OrderId, Quote, QuoteTerms};
 use tilbury_service::{ReasonCode, Result, ServiceError};
-use tilbury_types::{Lane, Transfer};
+use tilbury_types::{Address, AssetId, Lane, Transfer};
 use utoipa::ToSchema;
 
 use crate::bank::Bank;
@@ -33,12 +33,28 @@ pub enum LookupOutcome {
 }
 
 /// Fails unless the account that a proposal names is still the one of `peer`.
-fn check_account(peer: &Peer, account: tilbury_types::Address) -> Result<()> {
+fn check_account(peer: &Peer, account: Address) -> Result<()> {
     if peer.participant.account == account {
         return Ok(());
     }
     let message = format!("the account of {} has changed since the proposal; cancel the payment", peer.participant.bic);
     Err(ServiceError::new(StatusCode::CONFLICT, "directory_changed", message))
+}
+
+/// Returns whether `terms`, which the dealer has written, exchange `price_asset` for `payout` and do nothing else.
+fn has_expected_terms(terms: &QuoteTerms, proposal: &Proposal, price_asset: AssetId, payout: &Transfer) -> bool {
+    let expected_payment = Transfer {
+        recipient: proposal.payer_account,
+        lane: Lane(0),
+        asset: price_asset,
+        amount: terms.payment.amount,
+        reference: PaymentReference::Price(proposal.uetr).into(),
+    };
+    terms.customer == proposal.sender_account
+        && terms.order == proposal.order_id
+        && terms.payment == expected_payment
+        && terms.payout.as_ref() == Some(payout)
+        && terms.commission.is_none()
 }
 
 impl Bank {
@@ -112,22 +128,11 @@ impl Bank {
             ReplyBody::Rejected(reason) => return Ok(Err(reason)),
             _ => return Err(dealer.describe_failure("its reply is not one to a request for a quote")),
         };
-        // The dealer has written every term, so each is compared with the proposal.
         let terms = quote.get_terms();
         let (price_asset, max_price) = self.parse_money(&exchange.max_price).await?;
-        let expected_payment = Transfer {
-            recipient: proposal.payer_account,
-            lane: Lane(0),
-            asset: price_asset,
-            amount: terms.payment.amount,
-            reference: PaymentReference::Price(proposal.uetr).into(),
-        };
-        let is_expected = quote.check_customer(self.get_chain_id(), proposal.sender_account).is_ok()
+        let is_expected = quote.verify(self.get_chain_id()).is_ok()
             && quote.get_dealer() == proposal.payer_account
-            && terms.order == proposal.order_id
-            && terms.payment == expected_payment
-            && terms.payout == Some(self.build_transfer(request).await?)
-            && terms.commission.is_none();
+            && has_expected_terms(terms, proposal, price_asset, &self.build_transfer(request).await?);
         if !is_expected {
             return Err(dealer.describe_failure("its quote has other terms than the request"));
         }
@@ -174,5 +179,58 @@ impl Bank {
             _ => return Err(receiver.describe_failure("its reply is not one to a proposal")),
         };
         self.0.store.sent.store_decision(request, &decision).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use tilbury_types::{Amount, Hash, Reference};
+
+    use super::*;
+
+    #[test]
+    fn quote_with_any_other_term_is_refused() {
+        let [sender, dealer, receiver] = [1, 2, 3].map(|byte| Address([byte; 32]));
+        let party = json!({ "name": "A", "account": { "other": "1" } });
+        let proposal: Proposal = serde_json::from_value(json!({
+            "uetr": "eb6305c9-1f7f-49de-aed0-16487c27b42d", "order_id": "order",
+            "sender_account": sender, "payer_account": dealer, "receiver_account": receiver,
+            "payment": {
+                "debtor": party, "creditor": party, "creditor_agent": "BETADEFF",
+                "amount": { "asset": "EUR", "value": "0.90" },
+            },
+        }))
+        .unwrap();
+        let reference = PaymentReference::for_payment(proposal.uetr, &Hash([4; 32])).into();
+        let payout = Transfer { recipient: receiver, lane: Lane(0), asset: AssetId(2), amount: Amount(90), reference };
+        let reference = PaymentReference::Price(proposal.uetr).into();
+        let valid_terms = QuoteTerms {
+            customer: sender,
+            order: "order".into(),
+            payment: Transfer { recipient: dealer, lane: Lane(0), asset: AssetId(1), amount: Amount(99), reference },
+            payout: Some(payout.clone()),
+            commission: None,
+            expiry_ms: 0,
+            deadline_s: None,
+        };
+        assert!(has_expected_terms(&valid_terms, &proposal, AssetId(1), &payout));
+        let edits: [fn(&mut QuoteTerms); _] = [
+            |terms| terms.customer = Address([9; 32]),
+            |terms| terms.order = "another order".into(),
+            |terms| terms.payment.asset = AssetId(3),
+            |terms| terms.payment.recipient = Address([9; 32]),
+            |terms| terms.payment.reference = Reference::None,
+            |terms| terms.payout = None,
+            |terms| terms.payout.as_mut().unwrap().amount = Amount(89),
+            |terms| terms.payout.as_mut().unwrap().recipient = Address([9; 32]),
+            |terms| terms.payout.as_mut().unwrap().reference = Reference::None,
+            |terms| terms.commission = Some(terms.payment.clone()),
+        ];
+        for (index, edit_terms) in edits.into_iter().enumerate() {
+            let mut terms = valid_terms.clone();
+            edit_terms(&mut terms);
+            assert!(!has_expected_terms(&terms, &proposal, AssetId(1), &payout), "edit {index}");
+        }
     }
 }

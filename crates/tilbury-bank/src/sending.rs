@@ -6,7 +6,7 @@
 use axum::http::StatusCode;
 use tilbury_client::get_unix_time_ms;
 use tilbury_payer::{FinalReceipt, OrderError, OrderId, OrderOptions, PayError, Quote, QuoteError};
-use tilbury_service::{ReasonCode, Result, ServiceError};
+use tilbury_service::{Result, ServiceError};
 use tilbury_types::{Leg, ReceiptDetail, ResultCode};
 
 use crate::bank::Bank;
@@ -26,6 +26,22 @@ fn describe_conflict(message: impl std::fmt::Display) -> ServiceError {
 fn has_expired(request: &ProposalRequest) -> bool {
     let deadline_s = OrderId::parse(&request.proposal.order_id).get_deadline_s();
     deadline_s.is_some_and(|deadline_s| u64::from(deadline_s) < get_unix_time_ms() / 1000)
+}
+
+/// Returns whether a payment may end unpaid although `error` has prevented its decision. The receiver's silence must not
+/// block it for ever, but the two other errors can follow a reply that names an earlier order.
+fn permits_closing(error: &ServiceError) -> bool {
+    !matches!(error.get_code(), "earlier_order" | "database_unavailable")
+}
+
+/// Returns the ledger's `outcome`, with the reason of the service's own `decision` to cancel the order.
+fn add_reason(outcome: PaymentOutcome, decision: Option<&Decision>) -> PaymentOutcome {
+    match decision {
+        Some(Decision::Cancel { reason, .. }) if outcome.status != PaymentStatus::Paid => {
+            PaymentOutcome { reason: Some(*reason), ..outcome }
+        }
+        _ => outcome,
+    }
 }
 
 impl Bank {
@@ -97,13 +113,12 @@ impl Bank {
     }
 
     /// Returns the outcome that the order of `request` has, after cancelling it if it has none. It never pays.
-    async fn close_order(&self, request: &ProposalRequest, reason: Option<ReasonCode>) -> Result<PaymentOutcome> {
+    async fn close_order(&self, request: &ProposalRequest) -> Result<PaymentOutcome> {
         let payment = &request.proposal.payment;
         let paid_amount = payment.exchange.as_ref().map_or(&payment.amount, |exchange| &exchange.max_price);
         let (fee_asset, _) = self.parse_money(paid_amount).await?;
         let result = Box::pin(self.0.payer.cancel_order(&request.proposal.order_id, fee_asset)).await;
-        let outcome = self.describe_result(request, result).await?;
-        Ok(PaymentOutcome { reason: reason.filter(|_| outcome.status != PaymentStatus::Paid), ..outcome })
+        self.describe_result(request, result).await
     }
 
     async fn execute_exchange(&self, request: &ProposalRequest, quote: &Quote) -> Result<PaymentOutcome> {
@@ -114,7 +129,7 @@ impl Bank {
                 PayError::Failed(..)
                 | PayError::Order(OrderError::Cancelled(_) | OrderError::Expired(_) | OrderError::OtherContent(_))
                 | PayError::Quote(QuoteError::QuoteExpired(_) | QuoteError::QuoteRefused(_) | QuoteError::OtherQuote(..)),
-            ) => self.close_order(request, None).await,
+            ) => self.close_order(request).await,
             Err(error) => Err(error.into()),
         }
     }
@@ -128,7 +143,7 @@ impl Bank {
             }
             Decision::Exchange { quote, .. } => Box::pin(self.execute_exchange(request, quote)).await,
             // Before a restore of the table, the same order can have had a quote. Only the ledger knows.
-            Decision::Cancel { reason, .. } => self.close_order(request, Some(*reason)).await,
+            Decision::Cancel { .. } => Ok(add_reason(self.close_order(request).await?, Some(decision))),
             Decision::Reject { reason, .. } => {
                 Ok(PaymentOutcome::new(request.proposal.uetr, PaymentStatus::Rejected, Some(*reason)))
             }
@@ -171,8 +186,8 @@ impl Bank {
             }
             row = match self.decide_payment(&request).await {
                 Ok(row) => row,
-                Err(error) if error.get_code() != "earlier_order" && has_expired(&request) => {
-                    return self.store_outcome(&request, self.close_order(&request, None).await?).await;
+                Err(error) if permits_closing(&error) && has_expired(&request) => {
+                    return self.store_outcome(&request, self.close_order(&request).await?).await;
                 }
                 Err(error) => return Err(error),
             };
@@ -198,10 +213,12 @@ impl Bank {
         }
         self.check_sender(&request)?;
         // A replica can have been killed before it stored the outcome.
-        let outcome = match (&decision, self.0.payer.find_order(&request.proposal.order_id).await?) {
-            (Some(decision @ Decision::Reject { .. }), _) => self.execute_decision(&request, decision).await?,
-            (_, Some(receipt)) => self.describe_receipt(&request, &receipt).await?,
-            (_, None) => return Ok(None),
+        let outcome = match &decision {
+            Some(decision @ Decision::Reject { .. }) => self.execute_decision(&request, decision).await?,
+            _ => match self.0.payer.find_order(&request.proposal.order_id).await? {
+                Some(receipt) => add_reason(self.describe_receipt(&request, &receipt).await?, decision.as_ref()),
+                None => return Ok(None),
+            },
         };
         self.store_outcome(&request, outcome).await.map(Some)
     }
@@ -211,7 +228,17 @@ impl Bank {
     /// # Errors
     /// As [`Self::find_payment`].
     pub async fn cancel_payment(&self, uetr: Uetr) -> Result<PaymentOutcome> {
-        let SentPayment { request, decision, outcome } = self.require_row(uetr).await?;
+        let mut row = self.require_row(uetr).await?;
+        if row.decision.is_none() && row.outcome.is_none() {
+            self.check_sender(&row.request)?;
+            // After a restore, only the receiver knows that an earlier order ID has paid the UETR.
+            match self.decide_payment(&row.request).await {
+                Ok(decided_row) => row = decided_row,
+                Err(error) if !permits_closing(&error) => return Err(error),
+                Err(_) => {}
+            }
+        }
+        let SentPayment { request, decision, outcome } = row;
         if let Some(outcome) = outcome {
             return Ok(outcome);
         }
@@ -220,7 +247,7 @@ impl Bank {
             Some(decision @ (Decision::Reject { .. } | Decision::Cancel { .. })) => {
                 self.execute_decision(&request, &decision).await?
             }
-            _ => self.close_order(&request, None).await?,
+            _ => self.close_order(&request).await?,
         };
         self.store_outcome(&request, outcome).await
     }

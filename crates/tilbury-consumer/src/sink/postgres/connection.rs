@@ -209,6 +209,17 @@ mod tests {
     }
 
     #[test]
+    fn only_a_remote_host_without_tls_is_not_confidential() {
+        for (url, is_confidential) in [
+            ("postgres://bank@db.example.com/bank", true),
+            ("postgres://bank@127.0.0.1/bank?sslmode=disable", true),
+            ("postgres://bank@localhost,db.example.com/bank?sslmode=disable", false),
+        ] {
+            assert_eq!(PostgresConnector::new(url).unwrap().is_confidential(), is_confidential, "{url}");
+        }
+    }
+
+    #[test]
     fn error_for_an_invalid_url_omits_its_password() {
         for url in [
             "mysql://bridge:hunter2@host/ledger",
