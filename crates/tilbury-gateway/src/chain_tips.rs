@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use crate::backend::Backend;
 use crate::failure::{Failure, Result};
 use crate::recent_blocks::{IndexedBlock, RecentBlocks};
+use crate::running_time::limit_running_time;
 
 /// Maximum time for which a request waits for a height that the client or the node has already seen.
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -201,5 +202,5 @@ async fn wait_for_value<T: Clone>(channel: &watch::Sender<T>, is_ready: impl Fn(
         return Some(value);
     }
     let wait = async { Some(channel.subscribe().wait_for(is_ready).await.ok()?.clone()) };
-    Box::pin(tokio::time::timeout(HEIGHT_TIMEOUT, wait)).await.ok()?
+    Box::pin(limit_running_time(HEIGHT_TIMEOUT, wait)).await?
 }

@@ -44,6 +44,7 @@ mod read_queues;
 mod receipt_block;
 mod receipts;
 mod recent_blocks;
+mod running_time;
 mod searched_heights;
 mod service;
 mod signature_screen;

@@ -21,6 +21,7 @@ use crate::background_runtime::BackgroundRuntime;
 use crate::failure::{Failure, Result};
 use crate::limits::RateKey;
 use crate::receipts::store::BlockReceiptProofs;
+use crate::running_time::limit_running_time;
 use crate::searched_heights::contains_range;
 
 /// Limit of a search by ID or key, and of the wait for the catalog. It is below the clients' timeout of 5 s.
@@ -106,7 +107,7 @@ fn group_receipts(receipts: impl IntoIterator<Item = ArchivedReceipt>) -> Vec<Bl
 }
 
 async fn limit_duration<T>(timeout: Duration, operation: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::time::timeout(timeout, operation).await.map_err(|_| {
+    limit_running_time(timeout, operation).await.ok_or_else(|| {
         Failure::new(ErrorCode::Overloaded, format!("the archive has not answered within {} s", timeout.as_secs()))
     })?
 }

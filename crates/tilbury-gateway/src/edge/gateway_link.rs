@@ -14,6 +14,8 @@ use tilbury_client::{Gateway, GatewayError};
 use tilbury_types::Height;
 use tokio::sync::watch;
 
+use crate::running_time::{limit_running_time, sleep_for_running_time};
+
 /// Time without a message after which a gateway's requests are not waited for.
 const SILENCE_THRESHOLD: Duration = Duration::from_millis(3 * BLOCK_FEED_HEARTBEAT_MS);
 /// Time for which a request waits for a gateway that is silent or behind, if no other can answer it.
@@ -169,7 +171,7 @@ impl GatewayLink {
 
     /// Waits for [`LAG_TIMEOUT`], and then until the feed has been silent for as long.
     pub(super) async fn wait_for_outage(&self) {
-        tokio::time::sleep(LAG_TIMEOUT).await;
+        sleep_for_running_time(LAG_TIMEOUT).await;
         while !self.state.read().is_silent_for(LAG_TIMEOUT) {
             tokio::time::sleep(Duration::from_millis(BLOCK_FEED_HEARTBEAT_MS)).await;
         }
@@ -183,7 +185,7 @@ impl GatewayLink {
     ) -> Result<UpstreamResponse, GatewayError> {
         let UpstreamRequest { method, path_and_query, headers, body, min_height, max_response_size, .. } = request;
         let mut heights = self.finalized_height.subscribe();
-        if tokio::time::timeout(LAG_TIMEOUT, heights.wait_for(|height| height >= min_height)).await.is_err() {
+        if limit_running_time(LAG_TIMEOUT, heights.wait_for(|height| height >= min_height)).await.is_none() {
             let height = self.get_finalized_height();
             return Err(GatewayError::Transport(format!("it is at finalized height {height}, below {min_height}")));
         }
