@@ -64,4 +64,5 @@ the first audit. It now appends that block itself, and also requires that the au
 
 The tests of the gateway and the edge have no mock gateway. They run the real servers, which start their own runtimes, and block threads on files. A paused clock belongs to one
 runtime with one thread, and would jump while those work. The relayer's tests have a mock gateway, but they need an EVM node in another process. None of them was moved.
-The two that failed on a starved machine have [a reproduction](bugs/unexplained-failures-under-overload.md#a-pause-of-the-process-reproduces-both).
+The two that failed on a starved machine have [a reproduction](bugs/unexplained-failures-under-overload.md#a-pause-of-the-process-reproduces-both), and
+[a fix in the gateway](bugs/unexplained-failures-under-overload.md#timeouts-that-a-pause-does-not-use-up).

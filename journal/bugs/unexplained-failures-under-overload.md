@@ -35,3 +35,29 @@ them in the original runs is an inference.
 
 Neither test changed. Repeating the request would also hide a lost wake-up, which [once was the cause](lookups-waited-for-the-uploader.md). Limits that count only the time in which the
 process runs would remove the failures, but a client's own timeout runs on, and its retry at another gateway is the better answer. A host that withholds the cores for seconds can still fail both.
+
+## Timeouts that a pause does not use up
+
+We reversed that decision. The refusals are also wrong outside the tests: after its own pause, an edge calls a healthy gateway silent, and a gateway says that its archive has not answered, a
+millisecond before both answer. And the objection was weak. A client that has given up is not harmed by an answer, and one that still waits gets it sooner than from a retry.
+
+| option | |
+|---|---|
+| Repeat the request in the tests, or give them longer limits | It would hide a lost wake-up, or a wait for the uploader, that lasts less than the new limit |
+| A paused clock for a gateway and an edge | They have several runtimes and blocking threads. It is a rewrite of their start |
+| A thread that detects pauses, and extends every deadline | Shared state, and a threshold that guesses |
+| **Each timeout is four consecutive sleeps** | Chosen. A pause of any length ends one of them. It needs no detection, and work that ends within the first sleep has one timer, as before |
+
+`running_time.rs` has it. It applies to the archive's look-ups, to an edge's wait for a silent or lagging gateway, and to the wait for a height. Both tests and all limits are unchanged.
+A timeout that expires is now late by four scheduling delays instead of one.
+
+We stopped the test's process once for 3.5 s, at a random time within its usual duration, with 20 runs at a time on four busy cores. Runs that ended before the pause are left out.
+
+| test | failures before | failures after |
+|---|--:|--:|
+| `receipts_in_a_gap_are_reported_as_pruned` | 3 of 127 | 0 of 369 |
+| the same through an edge | not run | 0 of 387 |
+| `every_route_of_an_edge_serves_only_its_audience` | 3 of 147: `/v1/stream-range` twice, a checkpoint once | 0 of 298 |
+
+The tests still run in real time. By reading, a pause can still fail one if it falls into the last quarter of a limit, which the work reaches only on a starved machine. So can a pause while
+several reads wait in a read queue, which drops those older than 3 s. We saw neither. The queue's limit sheds load, and a timer per read would cost every request, so we left it.

@@ -75,8 +75,20 @@ fn probe_counts_the_failures_of_a_killed_gateway_and_exports_no_credentials() {
     });
 }
 
+/// A new bridge would not show this: it audits often while the refund of its parked assignment is expected.
 #[test]
-fn idle_bridge_reports_progress_only_once_it_is_assigned_and_answers_while_its_database_is_locked() {
+fn terminal_that_expects_no_payment_keeps_reporting_progress() {
+    let (cluster, listener) = (Cluster::start(100_000), MetricsListener::reserve());
+    let (chain, address) = (cluster.format_chain_arguments(), cluster.get_address(2));
+    let command = format!("terminal {chain} --state till.db --address {address} {}", listener.format_option());
+    let _terminal = cluster.workspace.spawn_command(&command, "till.out");
+    // The first audit can be that of the new connection. Only --metrics-address causes the second.
+    listener.wait_for_present("terminal");
+    listener.wait_for_present("terminal");
+}
+
+#[test]
+fn bridge_reports_progress_only_once_it_is_assigned_and_answers_while_its_database_is_locked() {
     let (cluster, listener) = (Cluster::start(100_000), MetricsListener::reserve());
     let (workspace, chain, address) = (&cluster.workspace, cluster.format_chain_arguments(), cluster.get_address(2));
     let command = format!("bridge {chain} --state bridge.db --address {address} {}", listener.format_option());
@@ -85,8 +97,6 @@ fn idle_bridge_reports_progress_only_once_it_is_assigned_and_answers_while_its_d
     assert_eq!(listener.fetch_complete_time_s("bridge"), Some(0.0));
 
     cluster.assign_lane(2, &store_id);
-    // The first audit can be that of a new connection. Nothing but the metrics causes the second.
-    listener.wait_for_present("bridge");
     listener.wait_for_present("bridge");
     assert!(!listener.fetch_page().contains(&address.to_string()));
 
