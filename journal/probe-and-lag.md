@@ -58,7 +58,7 @@ payments/s. Prometheus has the unchanged rules and intervals of `deploy/`. Up to
 | a bridge is killed, and another gets SIGSTOP | 150, 130 and 130 s | `TilburyClientDown` for each after **66, 68 and 68 s** |
 | in the same runs, another process locks the third bridge's database, and no payment arrives | | `TilburyLaneLate` after **56, 59 and 58 s** |
 | every vote is 900 ms late | 150 s | `TilburyChainLate` after 52 s, and no gateway. The median was 3.7 to 3.8 s |
-DEAD_ROW
+| a gateway is killed | 170 s | `TilburyGatewayLate` after 67 s, `TilburyNodeDown` after 68 s, and `TilburyGatewayFailsPayments` after 152 s. Its payments counted as `timeout`, and its median as 10 s |
 
 No alert fired in the 75 s before any fault. Through the late gateway, the probe's median was 2.60 s and its p99 2.99 s, against 1.44 and 1.92 s through the others. The review's 6 s, at 20
 payouts/s through `serve`, did not appear at one payment in 5 s, and its cause is still not traced.
