@@ -14,7 +14,7 @@ use crate::chain::Chain;
 use crate::governance::Governance;
 use crate::parallel::map_tasks;
 use crate::staking::Staking;
-use crate::state::accounts::{AccountStore, SHARD_COUNT, compute_path_prefixes};
+use crate::state::accounts::{AccountStore, SHARD_COUNT, ShardLoader, compute_path_prefixes};
 use crate::state::key_table::KeyTable;
 use crate::state::replay::ReplayWindow;
 use crate::state::{State, StateCache};
@@ -100,8 +100,11 @@ fn load_allocations(
             return Err(LedgerError::SupplyMismatch { asset, supply: record.supply, total });
         }
     }
-    let read_shard = |index: usize| Ok(std::mem::take(&mut *shards[index].lock()));
-    Ok((AccountStore::from_merged_shards(allocation_count as usize, read_shard, merge_allocations)?, version))
+    let load_shard = |index: usize| {
+        let loader = ShardLoader::with_merged_accounts(std::mem::take(&mut *shards[index].lock()), merge_allocations)?;
+        Ok::<_, LedgerError>(loader.finish_shard(index).expect("the loader has sorted all accounts"))
+    };
+    Ok((AccountStore::from_shards(allocation_count as usize, load_shard)?, version))
 }
 
 /// Appends each non-zero item of `allocations` to the list of its shard.

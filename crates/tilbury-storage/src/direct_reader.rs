@@ -29,7 +29,8 @@ impl DirectReader {
         None
     }
 
-    pub(crate) fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+    /// Returns a buffer that ends with the bytes of `range`, and the index of the first of them.
+    pub(crate) fn read_range(&self, range: Range<u64>) -> io::Result<(Vec<u8>, usize)> {
         let (skipped_size, size) = (range.start as usize % ALIGNMENT, (range.end - range.start) as usize);
         let aligned_size = (skipped_size + size).next_multiple_of(ALIGNMENT);
         let mut buffer = vec![0; aligned_size + ALIGNMENT];
@@ -39,8 +40,7 @@ impl DirectReader {
         if read_size < skipped_size + size {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        buffer.drain(..padding_size + skipped_size);
-        buffer.truncate(size);
-        Ok(buffer)
+        buffer.truncate(padding_size + skipped_size + size);
+        Ok((buffer, padding_size + skipped_size))
     }
 }

@@ -46,10 +46,10 @@ impl Record {
         self.offset + RECORD_HEADER_SIZE + self.payload.len() as u64
     }
 
-    /// Returns `None` unless `bytes` are exactly one valid record for `offset`.
-    pub(crate) fn from_bytes(offset: u64, mut bytes: Vec<u8>) -> Option<Self> {
-        let header = *bytes.first_chunk::<{ RECORD_HEADER_SIZE as usize }>()?;
-        bytes.drain(..header.len());
+    /// Returns `None` unless `bytes`, from `start_index` on, are exactly one valid record for `offset`.
+    pub(crate) fn from_bytes(offset: u64, mut bytes: Vec<u8>, start_index: usize) -> Option<Self> {
+        let header = *bytes[start_index..].first_chunk::<{ RECORD_HEADER_SIZE as usize }>()?;
+        bytes.drain(..start_index + header.len());
         (header == encode_record_header(offset, header[4], &bytes)).then_some(Self {
             offset,
             kind: header[4],

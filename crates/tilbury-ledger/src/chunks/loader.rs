@@ -17,7 +17,7 @@ use super::{ChunkSpec, compute_chunk_id, split_parts};
 use crate::SnapshotError;
 use crate::account::Account;
 use crate::parallel::map_reading_tasks;
-use crate::state::accounts::AccountStore;
+use crate::state::accounts::{AccountStore, ShardLoader, UnorderedLeaves};
 use crate::state::entry_set::EntryList;
 use crate::state::snapshot_sections::{ListDigest, SectionReader, StoredLeaf, check_section, read_list};
 use crate::state::tree::{Located, Tree, TreeDigest};
@@ -35,18 +35,27 @@ pub(crate) struct ChunkLoader<'a> {
     top_parts: VecDeque<Vec<u8>>,
 }
 
-/// Appends the leaves of `subtrees` to `leaves`.
-fn collect_leaves<L: StoredLeaf>(
+/// Passes the leaves of `subtrees` to `push_part` in ascending order of path, one chunk at a time.
+fn read_parts<L: StoredLeaf>(
     read_chunk: ReadChunk<'_>,
     subtrees: &[Subtree],
-    leaves: &mut Vec<L>,
+    push_part: &mut impl FnMut(Vec<L>) -> Result<(), SnapshotError>,
 ) -> Result<(), SnapshotError> {
     for subtree in subtrees {
         let part = subtree.decode_part(split_parts(&read_chunk(&subtree.compute_id())?)?[0])?;
-        leaves.extend::<Vec<L>>(part.leaves);
-        collect_leaves(read_chunk, &part.children, leaves)?;
+        push_part(part.leaves)?;
+        read_parts(read_chunk, &part.children, push_part)?;
     }
     Ok(())
+}
+
+fn collect_leaves<L: StoredLeaf>(read_chunk: ReadChunk<'_>, subtrees: &[Subtree]) -> Result<Vec<L>, SnapshotError> {
+    let mut leaves = Vec::new();
+    let mut push_part = |part| {
+        leaves.extend::<Vec<L>>(part);
+        Ok(())
+    };
+    read_parts(read_chunk, subtrees, &mut push_part).map(|()| leaves)
 }
 
 /// Returns the indexes of those `items` whose first `depth` path bits are `prefix`. Their paths ascend.
@@ -67,8 +76,8 @@ impl<'a> ChunkLoader<'a> {
         Ok(Self { read_chunk, values: Cursor::new(encodings[0].to_vec()), top_parts })
     }
 
-    /// Builds the next section, which has the accounts with `digest`, and does not check it. `add_changes` appends newer
-    /// accounts to those of a shard.
+    /// Builds the next section, which has the accounts with `digest`, and does not check it. `add_changes` appends the
+    /// newer accounts of a shard to a list.
     pub(crate) fn build_accounts(
         &mut self,
         digest: TreeDigest,
@@ -78,31 +87,41 @@ impl<'a> ChunkLoader<'a> {
         let DecodedPart { leaves: top_accounts, children } = self.decode_top_part::<Account>(tree)?;
         // In a small tree, a slot spans several shards. The first of them decodes it, and each removes its own accounts.
         let range_depth = tree.map_or(0, |tree| tree.index_depth.min(SHARD_DEPTH));
-        // The capacity beyond the mean is for the changes.
-        let capacity = (digest.leaf_count as usize >> range_depth) * 3 / 2;
         let ranges = Vec::from_iter((0..1 << range_depth).map(|_| Mutex::new(None)));
         AccountStore::from_shards(digest.leaf_count as usize, |shard_index| {
-            let range_index = shard_index >> (SHARD_DEPTH - range_depth);
-            let mut range = ranges[range_index].lock();
-            let range_accounts = match &mut *range {
-                Some(accounts) => accounts,
-                None => {
-                    let (slots, mut accounts) =
-                        (find_prefix(&children, range_depth, range_index, |it| it.path), Vec::with_capacity(capacity));
-                    collect_leaves(read_chunk, &children[slots], &mut accounts)?;
-                    range.insert(accounts)
-                }
-            };
             let find_shard = |accounts: &[Account]| find_prefix(accounts, SHARD_DEPTH, shard_index, compute_leaf_path);
-            let mut accounts = match range_depth {
-                SHARD_DEPTH => std::mem::take(range_accounts),
-                _ => range_accounts.drain(find_shard(range_accounts)).collect(),
-            };
-            range_accounts.shrink_to_fit();
-            accounts.extend_from_slice(&top_accounts[find_shard(&top_accounts)]);
-            add_changes(shard_index, &mut accounts)?;
-            Ok(accounts)
+            let mut changes = top_accounts[find_shard(&top_accounts)].to_vec();
+            add_changes(shard_index, &mut changes)?;
+            let mut loader = ShardLoader::with_changes(digest.leaf_count as usize >> SHARD_DEPTH, changes);
+
+            let range_index = shard_index >> (SHARD_DEPTH - range_depth);
+            let slots = &children[find_prefix(&children, range_depth, range_index, |slot| slot.path)];
+            if range_depth == SHARD_DEPTH {
+                read_parts(read_chunk, slots, &mut |accounts| Ok(loader.push_sorted_part(accounts)?))?;
+            } else {
+                let mut range = ranges[range_index].lock();
+                let range_accounts = match &mut *range {
+                    Some(accounts) => accounts,
+                    None => range.insert(collect_leaves(read_chunk, slots)?),
+                };
+                let accounts = range_accounts.drain(find_shard(range_accounts)).collect();
+                range_accounts.shrink_to_fit();
+                drop(range);
+                loader.push_sorted_part(accounts)?;
+            }
+            Ok(loader.finish_shard(shard_index)?)
         })
+    }
+
+    /// Returns the next section, which has the lists with `digests`, without reading their earlier pages.
+    pub(crate) fn locate_lists(
+        &mut self,
+        name: &'static str,
+        digests: &[ListDigest],
+    ) -> Result<Vec<StoredList<'a>>, SnapshotError> {
+        let read_chunk = self.read_chunk;
+        let locate_list = |&digest| Ok(StoredList { read_chunk, name, digest, last_encoding: self.take_top_part()? });
+        digests.iter().map(locate_list).collect()
     }
 
     fn take_top_part(&mut self) -> Result<Vec<u8>, SnapshotError> {
@@ -129,9 +148,7 @@ impl SectionReader for ChunkLoader<'_> {
         let (read_chunk, mut tree) = (self.read_chunk, Tree::default());
         let mut located = Vec::with_capacity(digest.leaf_count as usize);
         let locate_child = |child: &Subtree| {
-            let mut leaves = Vec::new();
-            collect_leaves(read_chunk, &[*child], &mut leaves)
-                .map(|()| Vec::from_iter(leaves.into_iter().map(Located::new)))
+            collect_leaves(read_chunk, &[*child]).map(|leaves| Vec::from_iter(leaves.into_iter().map(Located::new)))
         };
         for result in map_reading_tasks(&children, digest.leaf_count as usize, locate_child) {
             located.extend(result?);
@@ -149,16 +166,32 @@ impl SectionReader for ChunkLoader<'_> {
     }
 
     fn read_lists(&mut self, name: &'static str, digests: &[ListDigest]) -> Result<Vec<EntryList>, SnapshotError> {
-        let tasks: Vec<_> = digests.iter().map(|digest| Ok((*digest, self.take_top_part()?))).collect();
-        let (read_chunk, entry_count) = (self.read_chunk, digests.iter().map(|digest| digest.length as usize).sum());
-        let load_list = |task: Result<(ListDigest, Vec<u8>), SnapshotError>| {
-            let (digest, last_encoding) = task?;
-            let read_page = |(id, _)| Ok(split_parts(&read_chunk(&id)?).map_err(io::Error::other)?[0].to_vec());
-            let last_page = ListPage::for_list(name, digest);
-            let encodings = last_page.iterate_earlier_pages().rev().map(read_page).chain([Ok(last_encoding)]);
-            read_list(name, digest, &mut EntryStream { encodings, entries: Cursor::default() })
-        };
-        map_reading_tasks(tasks, entry_count, load_list).into_iter().collect()
+        let entry_count = digests.iter().map(|digest| digest.length as usize).sum();
+        map_reading_tasks(self.locate_lists(name, digests)?, entry_count, |list| list.load_list()).into_iter().collect()
+    }
+}
+
+/// An entry list of a snapshot.
+pub(crate) struct StoredList<'a> {
+    read_chunk: ReadChunk<'a>,
+    name: &'static str,
+    pub(crate) digest: ListDigest,
+    last_encoding: Vec<u8>,
+}
+
+impl StoredList<'_> {
+    /// Reads the pages, and checks the list against its digest.
+    pub(crate) fn load_list(&self) -> Result<EntryList, SnapshotError> {
+        let read_page = |(id, _)| Ok(split_parts(&(self.read_chunk)(&id)?).map_err(io::Error::other)?[0].to_vec());
+        let last_page = ListPage::for_list(self.name, self.digest);
+        let encodings = last_page.iterate_earlier_pages().rev().map(read_page).chain([Ok(self.last_encoding.clone())]);
+        read_list(self.name, self.digest, &mut EntryStream { encodings, entries: Cursor::default() })
+    }
+}
+
+impl From<UnorderedLeaves> for SnapshotError {
+    fn from(_: UnorderedLeaves) -> Self {
+        Self::Mismatch("accounts")
     }
 }
 

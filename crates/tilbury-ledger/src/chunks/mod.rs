@@ -21,8 +21,8 @@ use tilbury_types::{Genesis, Hash, Header, encode};
 
 use self::layout::Layout;
 use self::list_page::ListPage;
-pub(crate) use self::loader::ChunkLoader;
 pub use self::loader::ReadChunk;
+pub(crate) use self::loader::{ChunkLoader, StoredList};
 use self::subtree::Subtree;
 pub(crate) use self::writer::ChunkWriter;
 use crate::SnapshotError;

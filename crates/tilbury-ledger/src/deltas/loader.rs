@@ -12,8 +12,8 @@ use tilbury_types::{Genesis, Hash, Header};
 
 use super::{HEAD_ID, Head, PartId};
 use crate::SnapshotError;
-use crate::chunks::{ChunkLoader, ReadChunk};
-use crate::parallel::map_tasks;
+use crate::chunks::{ChunkLoader, ReadChunk, StoredList};
+use crate::parallel::map_reading_tasks;
 use crate::state::State;
 use crate::state::accounts::AccountStore;
 use crate::state::entry_set::EntryList;
@@ -67,20 +67,20 @@ fn collect_items<T: BorshDeserialize>(deltas: &[Delta<'_>], id: PartId, items: &
 }
 
 #[derive(Default)]
-struct Sections {
+struct Sections<'a> {
     /// The snapshot's [`Tree`]s.
     tables: VecDeque<Box<dyn Any>>,
     /// The accounts with all changes. They are the largest section, so they are built only once.
     accounts: Option<AccountStore>,
-    /// The snapshot's lists, by hash.
-    lists: HashMap<Hash, EntryList>,
+    /// The snapshot's lists, by hash. Most have expired by the last delta, so only those that it continues are read.
+    lists: HashMap<Hash, StoredList<'a>>,
 }
 
 /// Keeps each section of the snapshot, and returns it as empty.
 struct BaseReader<'a> {
     snapshot: ChunkLoader<'a>,
     deltas: &'a [Delta<'a>],
-    sections: Sections,
+    sections: Sections<'a>,
 }
 
 impl Read for BaseReader<'_> {
@@ -103,8 +103,8 @@ impl SectionReader for BaseReader<'_> {
     }
 
     fn read_lists(&mut self, name: &'static str, digests: &[ListDigest]) -> Result<Vec<EntryList>, SnapshotError> {
-        let lists = self.snapshot.read_lists(name, digests)?;
-        self.sections.lists.extend(lists.into_iter().map(|list| (list.get_hash(), list)));
+        let lists = self.snapshot.locate_lists(name, digests)?;
+        self.sections.lists.extend(lists.into_iter().map(|list| (list.digest.hash, list)));
         Ok(vec![EntryList::default(); digests.len()])
     }
 }
@@ -112,7 +112,7 @@ impl SectionReader for BaseReader<'_> {
 struct TargetReader<'a> {
     values: &'a [u8],
     deltas: &'a [Delta<'a>],
-    sections: Sections,
+    sections: Sections<'a>,
     table_index: u8,
 }
 
@@ -123,7 +123,11 @@ impl Read for TargetReader<'_> {
 }
 
 /// Returns the list with `hash`: it follows that list's parts back to its creation or to one of `base_lists`.
-fn build_list(hash: Hash, deltas: &[Delta<'_>], base_lists: &HashMap<Hash, EntryList>) -> io::Result<EntryList> {
+fn build_list(
+    hash: Hash,
+    deltas: &[Delta<'_>],
+    base_lists: &HashMap<Hash, StoredList<'_>>,
+) -> Result<EntryList, SnapshotError> {
     let (mut next_hash, mut suffixes) = (Some(hash), Vec::new());
     for delta in deltas.iter().rev() {
         let Some(hash) = next_hash else { break };
@@ -133,8 +137,8 @@ fn build_list(hash: Hash, deltas: &[Delta<'_>], base_lists: &HashMap<Hash, Entry
             suffixes.push((bytes.len() - entries.len(), bytes));
         }
     }
-    let mut list = next_hash.and_then(|hash| base_lists.get(&hash)).cloned().unwrap_or_default();
-    list.unshare_last_page();
+    let base_list = next_hash.and_then(|hash| base_lists.get(&hash));
+    let mut list = base_list.map(StoredList::load_list).transpose()?.unwrap_or_default();
     suffixes.iter().rev().for_each(|(offset, bytes)| list.append_encoded(bytes[*offset..].as_chunks().0));
     Ok(list)
 }
@@ -163,6 +167,8 @@ impl SectionReader for TargetReader<'_> {
             let list = build_list(digest.hash, deltas, base_lists)?;
             check_section(name, list.get_hash() == digest.hash).map(|()| list)
         };
-        map_tasks(digests, digests.iter().map(|digest| digest.length as usize).sum(), load_list).into_iter().collect()
+        map_reading_tasks(digests, digests.iter().map(|digest| digest.length as usize).sum(), load_list)
+            .into_iter()
+            .collect()
     }
 }

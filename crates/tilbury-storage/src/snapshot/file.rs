@@ -291,7 +291,8 @@ impl BulkReader {
         let (file, offsets) = self.direct.as_ref()?;
         let end_offset = offsets.get(offsets.partition_point(|other| *other <= offset));
         let end_offset = *end_offset.filter(|end_offset| **end_offset - offset <= crate::MAX_RECORD_SIZE as u64)?;
-        let mut bytes = Record::from_bytes(offset, file.read_range(offset..end_offset).ok()?)?.payload;
+        let (buffer, start_index) = file.read_range(offset..end_offset).ok()?;
+        let mut bytes = Record::from_bytes(offset, buffer, start_index)?.payload;
         bytes.truncate(bytes.strip_suffix(&id.0)?.len());
         Some(bytes)
     }

@@ -10,9 +10,11 @@ mod paged_list;
 mod path;
 mod rows;
 mod shard;
+mod shard_loader;
 mod short_paths;
 #[cfg(test)]
 mod tests;
+mod tree_builder;
 mod tree_reader;
 mod tree_update;
 mod version;
@@ -27,11 +29,12 @@ use self::capacity::compute_margin;
 pub use self::path::ShortPath;
 pub(crate) use self::path::{PathPrefix, SHARD_COUNT, compute_path_prefixes};
 use self::shard::{Shard, ShardVersion};
+pub(crate) use self::shard_loader::{LoadedShard, ShardLoader};
 pub use self::short_paths::AccountCutoff;
+pub(crate) use self::tree_builder::UnorderedLeaves;
 pub(crate) use self::version::AccountsVersion;
 use self::working_set::WorkingShard;
 pub(crate) use self::working_set::{AccountIndex, AddressGroup, WorkingSet};
-use crate::account::Account;
 use crate::parallel::{map_reading_tasks, map_tasks};
 use crate::state::tree::TreeDigest;
 
@@ -50,38 +53,29 @@ impl AccountStore {
         for (index, shard) in store.iter().enumerate().filter(|_| mean_length > 0) {
             shard.set_capacity(mean_length + 3 * mean_length.isqrt() + compute_margin(index, mean_length) / 8);
         }
+        Self::from_loaded_shards(store, Vec::new())
+    }
+
+    /// `versions` has the index, the version and the hash of each shard of `store` that has an account.
+    fn from_loaded_shards(store: Arc<[Shard]>, versions: Vec<(usize, (ShardVersion, Hash))>) -> Self {
         let subtrees = [TreeDigest { leaf_count: 0, root: Hash::ZERO }; 2 * SHARD_COUNT];
-        let version = AccountsVersion { store, shards: [ShardVersion::default(); SHARD_COUNT], subtrees };
+        let mut version = AccountsVersion { store, shards: [ShardVersion::default(); SHARD_COUNT], subtrees };
+        version.update_shards(versions);
         Self { versions: [Arc::new(version)].into() }
     }
 
-    /// Builds a store from about `account_count` accounts. `read_shard` runs in parallel, and returns those of one shard
-    /// in any order. An account replaces an earlier one with the same address.
+    /// Builds a store of about `account_count` accounts. `load_shard` runs in parallel, for each shard's index.
     pub(crate) fn from_shards<E: Send>(
         account_count: usize,
-        read_shard: impl Fn(usize) -> Result<Vec<Account>, E> + Sync,
+        load_shard: impl Fn(usize) -> Result<LoadedShard, E> + Send + Sync,
     ) -> Result<Self, E> {
-        Self::from_merged_shards(account_count, read_shard, |earlier, later| {
-            *earlier = later;
-            Ok(())
-        })
-    }
-
-    /// As [`Self::from_shards`], but `merge_accounts` combines an account with a later one of the same address.
-    pub(crate) fn from_merged_shards<E: Send>(
-        account_count: usize,
-        read_shard: impl Fn(usize) -> Result<Vec<Account>, E> + Sync,
-        merge_accounts: impl Fn(&mut Account, Account) -> Result<(), E> + Sync,
-    ) -> Result<Self, E> {
-        let mut store = Self::with_capacity(0);
-        let version = Arc::make_mut(&mut store.versions[0]);
-        let results = map_reading_tasks(version.store.iter().enumerate(), account_count, |(index, shard)| {
-            Ok((index, shard.load_accounts(index, read_shard(index)?, &merge_accounts)?))
-        });
-        let mut shards = results.into_iter().collect::<Result<Vec<_>, E>>()?;
-        shards.retain(|(_, (shard, _))| shard.rows.row_count > 0);
-        version.update_shards(shards);
-        Ok(store)
+        let (mut shards, mut versions) = (Vec::new(), Vec::new());
+        for (index, result) in map_reading_tasks(0..SHARD_COUNT, account_count, load_shard).into_iter().enumerate() {
+            let LoadedShard(shard, version, hash) = result?;
+            shards.push(shard);
+            versions.extend((version.rows.row_count > 0).then_some((index, (version, hash))));
+        }
+        Ok(Self::from_loaded_shards(shards.into(), versions))
     }
 
     pub(crate) fn get_newest(&self) -> &Arc<AccountsVersion> {

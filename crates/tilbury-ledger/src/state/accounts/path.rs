@@ -98,6 +98,12 @@ impl LeafKey {
         self.get_path_bits() == other.get_path_bits()
     }
 
+    /// Returns the number of leading path bits that the two keys are known to share.
+    #[inline]
+    pub(super) fn count_common_bits(self, other: Self) -> usize {
+        SHARD_DEPTH + (self.get_path_bits() ^ other.get_path_bits()).leading_zeros() as usize
+    }
+
     /// It needs no further path bits, so that an index grows without hashing addresses. Each further account with the
     /// same table hash costs its creator up to 2^40 hashes.
     #[inline]
@@ -126,4 +132,26 @@ pub(super) fn count_left_keys(keys: &[LeafKey], depth: usize, compute_path: impl
     } else {
         keys.partition_point(|key| !is_right_branch(&compute_path(key.get_leaf()), depth))
     }
+}
+
+/// Returns whether the leaf of `key` is in the right half of its subtree at `depth`.
+#[inline]
+pub(super) fn is_right_key(key: LeafKey, depth: usize, compute_path: impl Fn(u32) -> Hash) -> bool {
+    if depth < KEY_DEPTH {
+        key.0 << (depth - SHARD_DEPTH) >> 63 == 1
+    } else {
+        is_right_branch(&compute_path(key.get_leaf()), depth)
+    }
+}
+
+/// Returns the depth of the subtree that has `left` in its left half and `right` in its right half, if there is one.
+#[inline]
+pub(super) fn find_join_depth(left: LeafKey, right: LeafKey, compute_path: impl Fn(u32) -> Hash) -> Option<u8> {
+    if !left.has_same_bits(&right) {
+        return (left < right).then(|| left.count_common_bits(right) as u8);
+    }
+    let paths = [left, right].map(|key| compute_path(key.get_leaf()));
+    let get_branches = |depth: u8| paths.map(|path| is_right_branch(&path, depth.into()));
+    let depth = (KEY_DEPTH as u8..=u8::MAX).find(|depth| get_branches(*depth)[0] != get_branches(*depth)[1])?;
+    get_branches(depth)[1].then_some(depth)
 }

@@ -3,24 +3,23 @@
 //! Only the ledger changes a shard, and only one of its threads at a time. Looking up an account waits at most for the
 //! rows of one block to be stored, and never for hashing. The lock of the tree is always taken first.
 
-use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use tilbury_types::state::compute_account_path;
-use tilbury_types::{Address, Domain, Hash, MessageList};
+use tilbury_types::{Domain, Hash, MessageList};
 
 use super::capacity::compute_margin;
 use super::hash_tree::{HashTree, TreeVersion};
-use super::path::{LeafKey, compute_path_prefixes, sort_keys};
+use super::path::{LeafKey, sort_keys};
 use super::rows::{Rows, RowsVersion};
 use super::tree_reader::TreeReader;
 use super::tree_update::LeafSource;
 use super::working_set::{NEW_ROW, WorkingShard};
-use crate::account::{Account, Record, encode_leaf};
+use crate::account::{Account, encode_leaf};
 use crate::parallel::warm_cache;
 use crate::state::index_table::IndexTable;
 use crate::state::tree::Leaf;
 
-/// Number of rows that are copied under one lock, or loaded into the tree together. They stay in the second-level cache.
+/// Number of rows that are copied under one lock.
 const ROW_GROUP_LENGTH: usize = 1024;
 
 /// The content of a [`Shard`] at one time.
@@ -45,9 +44,16 @@ impl Clone for Shard {
 }
 
 /// The leaves of one version of `rows`.
-struct RowSource<'a> {
+pub(super) struct RowSource<'a> {
     rows: &'a Rows,
     version: RowsVersion,
+}
+
+impl<'a> RowSource<'a> {
+    #[inline]
+    pub(super) fn for_newest(rows: &'a Rows) -> Self {
+        Self { rows, version: rows.get_version() }
+    }
 }
 
 impl LeafSource for RowSource<'_> {
@@ -71,82 +77,21 @@ impl LeafSource for RowSource<'_> {
     }
 }
 
-/// Moves the `accounts` that the sorted `keys` refer to into `rows`, and returns the rows' keys in ascending order of path.
-fn append_rows<E>(
-    keys: &mut [LeafKey],
-    accounts: &mut [Account],
-    merge_accounts: impl Fn(&mut Account, Account) -> Result<(), E>,
-    rows: &mut Rows,
-) -> Result<Vec<LeafKey>, E> {
-    let mut row_keys = Vec::with_capacity(keys.len());
-    // An account can span two cache lines.
-    let load_account = |it: &Account| u64::from(it.address.0[0]) + u64::from(matches!(it.record, Record::Compact(_)));
-    warm_cache(keys.iter().map(|key| &accounts[key.get_leaf() as usize]).map(load_account));
-    for ties in keys.chunk_by_mut(LeafKey::has_same_bits) {
-        // Most accounts have one record. Moving it through a local variable would stall store forwarding.
-        if let [key] = ties {
-            let row_index = rows.take_unindexed_row(&mut accounts[key.get_leaf() as usize]);
-            row_keys.push(LeafKey::new(key.get_path_bits(), row_index));
-            continue;
-        }
-        let get_address = |key: &LeafKey| accounts[key.get_leaf() as usize].address;
-        // Most ties are records of one account, whose order needs no path.
-        if ties.len() > 1 && !ties.iter().map(get_address).all_equal() {
-            ties.sort_by_cached_key(|key| compute_account_path(&get_address(key)));
-        }
-        let mut take_account =
-            |key: &LeafKey| std::mem::replace(&mut accounts[key.get_leaf() as usize], Account::new(Address([0; 32])));
-        let mut push_row =
-            |account| row_keys.push(LeafKey::new(ties[0].get_path_bits(), rows.push_unindexed_row(account)));
-        let mut account = take_account(&ties[0]);
-        for later in ties[1..].iter().map(take_account) {
-            match later.address == account.address {
-                true => merge_accounts(&mut account, later)?,
-                false => push_row(std::mem::replace(&mut account, later)),
-            }
-        }
-        push_row(account);
-    }
-    Ok(row_keys)
-}
-
 impl Shard {
+    /// Returns the shard of `rows` and their `tree`, with an index for `capacity` rows, and its version.
+    pub(super) fn from_unindexed_rows(rows: Rows, tree: HashTree, capacity: usize) -> (Self, ShardVersion) {
+        let version = ShardVersion { rows: rows.get_version(), tree: tree.get_version() };
+        let shard = Self { tree: tree.into(), rows: rows.into() };
+        shard.set_capacity(capacity);
+        (shard, version)
+    }
+
     pub(super) fn set_capacity(&self, capacity: usize) {
         let mut tree = self.tree.lock();
         tree.capacity = capacity;
         let hashes = (0..tree.leaves.len() as u32).map(|leaf| tree.get_leaf_key(leaf).compute_table_hash());
         let row_indices = IndexTable::new(capacity, &Vec::from_iter(hashes));
         self.rows.write().set_index(row_indices, capacity);
-    }
-
-    /// Fills this empty shard with `accounts`, and returns its version with its hash. `merge_accounts` combines an
-    /// account with a later one of the same address.
-    pub(super) fn load_accounts<E>(
-        &self,
-        shard_index: usize,
-        mut accounts: Vec<Account>,
-        merge_accounts: impl Fn(&mut Account, Account) -> Result<(), E>,
-    ) -> Result<(ShardVersion, Hash), E> {
-        let prefixes = compute_path_prefixes(accounts.iter().map(|account| account.address));
-        let mut order = Vec::from_iter(prefixes.iter().zip(0..).map(|(prefix, index)| prefix.to_leaf_key(index)));
-        order.sort();
-        let length = order.chunk_by(LeafKey::has_same_bits).count();
-        let (mut tree, mut rows) = (self.tree.lock(), self.rows.write());
-        let (mut remaining, mut hash) = (&mut order[..], Hash::ZERO);
-        tree.capacity = length;
-        while !remaining.is_empty() {
-            let mut ends = ROW_GROUP_LENGTH..remaining.len();
-            let length =
-                ends.find(|end| !remaining[end - 1].has_same_bits(&remaining[*end])).unwrap_or(remaining.len());
-            let group_keys = remaining.split_off_mut(..length).expect("the keys exist");
-            let keys = append_rows(group_keys, &mut accounts, &merge_accounts, &mut rows)?;
-            let source = RowSource { rows: &rows, version: rows.get_version() };
-            hash = tree.update_leaves(&keys, source.version.row_count, &source);
-        }
-        let version = ShardVersion { tree: tree.get_version(), rows: rows.get_version() };
-        drop((tree, rows));
-        self.set_capacity(version.rows.row_count as usize + compute_margin(shard_index, length) / 8);
-        Ok((version, hash))
     }
 
     /// Grows the index if it cannot hold `new_count` more rows.
@@ -180,7 +125,7 @@ impl Shard {
         }
         let rows = parking_lot::RwLockWriteGuard::downgrade(rows);
 
-        let source = RowSource { rows: &rows, version: rows.get_version() };
+        let source = RowSource::for_newest(&rows);
         sort_keys(&mut keys, |leaf| source.compute_path(leaf));
         tree.release_before(oldest.tree);
         let hash = tree.update_leaves(&keys, source.version.row_count, &source);

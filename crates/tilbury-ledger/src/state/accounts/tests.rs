@@ -6,9 +6,11 @@ use tilbury_types::{Address, Amount, AssetId};
 
 use super::hash_tree::{HashTree, TreeVersion};
 use super::path::{SHARD_DEPTH, sort_keys};
+use super::tree_builder::TreeBuilder;
 use super::tree_reader::TreeReader;
 use super::tree_update::LeafSource;
 use super::*;
+use crate::account::Account;
 use crate::state::tree::Leaf;
 use crate::state::tree::tests::{TestLeaf, build_reference_proof, compute_reference_hash, generate_path};
 
@@ -43,13 +45,43 @@ fn assert_proves(tree: &HashTree, (version, leaves): &Model, path: &Hash) {
     assert_eq!((leaf, siblings), build_reference_proof(&sort_leaves(leaves), path));
 }
 
+fn build_tree(leaves: &Vec<TestLeaf>) -> Result<(HashTree, Hash), UnorderedLeaves> {
+    let mut builder = TreeBuilder::new(leaves.len());
+    for (leaf, index) in leaves.iter().zip(0..) {
+        builder.push_leaf(PathPrefix::from_path(&leaf.path).to_leaf_key(index), || leaves.clone())?;
+    }
+    builder.finish_tree(leaves)
+}
+
+#[test]
+fn builder_refuses_every_swapped_or_repeated_leaf() {
+    let random = &mut StdRng::seed_from_u64(0);
+    let paths = std::collections::BTreeSet::from_iter((0..60).map(|_| generate_path(random, &[1, 2, 4, 30])));
+    let leaves = Vec::from_iter(paths.into_iter().map(|path| TestLeaf { path, value: 0 }));
+    assert!(build_tree(&leaves).is_ok());
+    for index in 1..leaves.len() {
+        let (mut swapped, mut repeated) = (leaves.clone(), leaves.clone());
+        swapped.swap(index - 1, index);
+        repeated.insert(index, leaves[index].clone());
+        for leaves in [swapped, repeated] {
+            assert_eq!(build_tree(&leaves).err(), Some(UnorderedLeaves), "index {index}");
+        }
+    }
+}
+
 #[test]
 fn tree_matches_reference_in_all_versions_after_updates_and_reverts() {
-    for seed in 0..40 {
+    for seed in 0..120 {
         let random = &mut StdRng::seed_from_u64(seed);
         let prefix_lengths = [&[1][..], &[1, 2], &[2, 3], &[1, 2, 4, 30]][seed as usize % 4];
-        let (mut tree, mut max_leaf_count) = (HashTree::default(), 0);
-        let mut models: Vec<Model> = vec![(tree.get_version(), Vec::new())];
+        // The seeds from 40 on start from a tree that a load has built.
+        let paths = (0..seed.saturating_sub(39)).map(|_| generate_path(random, prefix_lengths));
+        let paths = std::collections::BTreeSet::from_iter(paths);
+        let leaves = Vec::from_iter(paths.into_iter().map(|path| TestLeaf { path, value: 0 }));
+        let (mut tree, hash) = build_tree(&leaves).unwrap();
+        assert_eq!(hash, compute_reference_hash(&leaves, SHARD_DEPTH), "seed {seed}");
+        let mut max_leaf_count = leaves.len();
+        let mut models: Vec<Model> = vec![(tree.get_version(), leaves)];
         for _ in 0..20 {
             let newest = models[models.len() - 1].1.clone();
             let hash = if random.random_ratio(1, 4) {
@@ -60,7 +92,8 @@ fn tree_matches_reference_in_all_versions_after_updates_and_reverts() {
             } else {
                 let mut leaves = newest.clone();
                 leaves.iter_mut().for_each(|leaf| leaf.value += u64::from(random.random_ratio(1, 8)));
-                let paths = (0..random.random_range(0..=seed / 2 + 1)).map(|_| generate_path(random, prefix_lengths));
+                let paths =
+                    (0..random.random_range(0..=seed % 40 / 2 + 1)).map(|_| generate_path(random, prefix_lengths));
                 let paths: std::collections::BTreeSet<_> =
                     paths.filter(|path| newest.iter().all(|it| it.path != *path)).collect();
                 leaves.extend(paths.iter().map(|path| TestLeaf { path: *path, value: 0 }));
@@ -119,7 +152,8 @@ fn loaded_store_equals_one_that_blocks_have_built() {
         }
         built.commit_changes(accounts);
     }
-    let loaded = AccountStore::from_shards(12_000, |index| Ok::<_, ()>(shards[index].clone())).unwrap();
+    let load_shard = |index: usize| ShardLoader::with_changes(0, shards[index].clone()).finish_shard(index);
+    let loaded = AccountStore::from_shards(12_000, load_shard).unwrap();
     let (built, loaded) = (built.get_newest(), loaded.get_newest());
     assert_eq!(loaded.get_digest(), built.get_digest());
     assert!(built.iterate_accounts().map(|account| Account::compute_path(&account.address)).is_sorted());
