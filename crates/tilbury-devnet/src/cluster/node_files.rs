@@ -110,6 +110,7 @@ impl Cluster {
             vote_key_file: is_validator.then(|| "vote.key".into()),
             passphrase_file: None,
             prefault_bytes: self.plan.prefault_bytes,
+            huge_page_bytes: self.plan.huge_page_bytes,
             network: NetworkSection {
                 listen_address: (listen_ip, node.peer_port).into(),
                 advertised_address: Some(node.get_endpoint().address),

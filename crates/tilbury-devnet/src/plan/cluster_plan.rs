@@ -185,6 +185,8 @@ pub(crate) struct ClusterPlan {
     pub(crate) max_block_log_bytes: u64,
     #[serde(default)]
     pub(crate) prefault_bytes: u64,
+    #[serde(default)]
+    pub(crate) huge_page_bytes: u64,
     pub(crate) genesis: Genesis,
 }
 
@@ -222,6 +224,7 @@ impl ClusterPlan {
         let block_transfer_count = u64::from(expected_rate) * options.slot_ms / 1000;
         let block_bytes = block_transfer_count * TRANSACTION_SIZE;
         let prefault_bytes = options.prefault_mib.unwrap_or(0) << 20;
+        let huge_page_bytes = options.huge_page_mib.unwrap_or(0) << 20;
         let retention_mib =
             options.retention_mib.unwrap_or(((RETAINED_BLOCK_COUNT * block_bytes) >> 20).clamp(64, 2048));
         Ok((
@@ -233,6 +236,7 @@ impl ClusterPlan {
                 access,
                 max_block_log_bytes: retention_mib << 20,
                 prefault_bytes,
+                huge_page_bytes,
                 genesis,
             },
             allocations,

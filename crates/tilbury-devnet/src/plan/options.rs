@@ -96,6 +96,9 @@ pub struct ClusterOptions {
     /// Each node's `prefault_bytes`, in MiB [default: 0].
     #[arg(long, value_parser = value_parser!(u64).range(0..=1 << 20))]
     pub prefault_mib: Option<u64>,
+    /// Each node's `huge_page_bytes`, in MiB [default: 0].
+    #[arg(long, value_parser = value_parser!(u64).range(0..=1 << 20))]
+    pub huge_page_mib: Option<u64>,
     /// Number of blocks between each node's snapshots.
     #[arg(long, default_value_t = 200, value_parser = value_parser!(u64).range(1..))]
     pub snapshot_interval: u64,

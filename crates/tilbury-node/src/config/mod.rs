@@ -31,6 +31,11 @@ pub struct NodeConfig {
     /// that has memory to spare (`journal/node-threads.md`).
     #[serde(default)]
     pub prefault_bytes: u64,
+    /// Size of the heap that comes from the kernel's pool of huge pages. In a virtual machine that returns free memory to
+    /// its host, it halves the time in which a restart loads the state (`journal/restart-time.md`). It is 0 because the
+    /// operator must reserve that pool with `vm.nr_hugepages`; set it to the state's size from 30 million accounts on.
+    #[serde(default)]
+    pub huge_page_bytes: u64,
     /// Peer connections.
     #[serde(default)]
     pub network: NetworkSection,
