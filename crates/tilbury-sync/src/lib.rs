@@ -32,6 +32,7 @@ mod verifier;
 
 pub use archiving::derive_term_records;
 pub use chain_sync::ChainSync;
+pub use download::PrefetchedBlocks;
 pub use interface::{HeldBatches, Import, SyncConfig, SyncEffect, SyncInput};
 pub use jobs::{SyncJob, SyncJobId, SyncJobResult};
 pub use memory_store::MemoryStore;

@@ -1,19 +1,20 @@
-//! Shows the stored chain to peers while the ledger loads.
+//! Shows the stored chain to peers while the ledger loads, and prefetches the blocks that the node has missed.
 //!
 //! Loading can outlast the wait at start. A quorum whose disks are old would then hear of no higher block, and sign.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tilbury_consensus::{PeerStatus, Progress, RoundId, StateRecord, Timeouts};
 use tilbury_network::Message;
-use tilbury_sync::{ChainSync, SyncConfig, SyncEffect, SyncInput};
-use tilbury_types::{Header, Height, Outbound, Priority, Round, SignerBitmap, encode};
+use tilbury_sync::{ChainSync, PrefetchedBlocks, SyncConfig};
+use tilbury_types::{Header, Height, NetworkKey, Outbound, Priority, Round, SignerBitmap, encode};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::clock::read_time;
-use crate::sync::SyncRunner;
+use crate::sync::{SyncDriver, SyncRunner};
 use crate::{NodeError, NodeHandle};
 
 fn create_status_timer(node: &NodeHandle) -> Interval {
@@ -55,60 +56,54 @@ pub(crate) fn announce_decisions(node: &NodeHandle, record: &StateRecord, finali
 }
 
 pub(crate) struct LoadingServer<'a> {
-    pub(crate) node: &'a NodeHandle,
-    pub(crate) config: SyncConfig,
-    pub(crate) runner: &'a SyncRunner,
+    node: &'a NodeHandle,
     /// The highest final header in the block log at start.
-    pub(crate) finalized: &'a Header,
+    finalized: &'a Header,
+    driver: SyncDriver,
 }
 
-impl LoadingServer<'_> {
-    /// Runs `load`, and meanwhile claims the finalized height and answers `requests` on another thread.
+impl<'a> LoadingServer<'a> {
+    pub(crate) fn new(node: &'a NodeHandle, config: SyncConfig, runner: &SyncRunner, finalized: &'a Header) -> Self {
+        let _runtime_guard = node.supervisor.runtime.enter();
+        let sync = ChainSync::for_loading_ledger(config, finalized, read_time());
+        Self { node, finalized, driver: SyncDriver::new(sync, runner.clone(), node.network.clone()) }
+    }
+
+    pub(crate) fn into_prefetched(self) -> PrefetchedBlocks {
+        self.driver.sync.into_prefetched()
+    }
+
+    /// Runs `load`, and meanwhile claims the finalized height and handles the sync `messages` on another thread.
     pub(crate) fn serve_during<T>(
-        &self,
-        requests: &mut mpsc::UnboundedReceiver<Message>,
+        &mut self,
+        messages: &mut mpsc::UnboundedReceiver<Message>,
         load: impl FnOnce() -> Result<T, NodeError>,
     ) -> Result<T, NodeError> {
-        let end_token = CancellationToken::new();
-        let server = end_token.run_until_cancelled(self.serve_peers(requests));
+        let (end_token, runtime) = (CancellationToken::new(), &self.node.supervisor.runtime);
+        let server = end_token.run_until_cancelled(self.serve_peers(messages));
         std::thread::scope(|scope| {
             let _end_guard = end_token.clone().drop_guard();
             let builder = std::thread::Builder::new().name("loading-server".into());
-            builder.spawn_scoped(scope, || self.node.supervisor.runtime.block_on(server)).map_err(NodeError::Thread)?;
+            builder.spawn_scoped(scope, || runtime.block_on(server)).map_err(NodeError::Thread)?;
             load()
         })
     }
 
-    async fn serve_peers(&self, requests: &mut mpsc::UnboundedReceiver<Message>) {
-        // It is told of no connected peer, so it downloads nothing.
-        let mut sync = ChainSync::new(self.config, self.finalized, read_time());
-        let (result_sender, mut results) = mpsc::unbounded_channel();
-        let mut status_timer = create_status_timer(self.node);
+    async fn serve_peers(&mut self, messages: &mut mpsc::UnboundedReceiver<Message>) {
+        let node = self.node;
+        let genesis_keys = node.get_genesis().validators.iter().map(|entry| entry.registration.endpoint.network_key);
+        let genesis_keys = BTreeSet::from_iter(genesis_keys);
+        // An attacker cannot raise the number of these peers. The seeds alone would serve all nodes of a failed region.
+        let is_known = |peer: &NetworkKey| genesis_keys.contains(peer) || node.network.is_seed(*peer);
+        let mut status_timer = create_status_timer(node);
         loop {
-            let effects = tokio::select! {
-                            _ = status_timer.tick() => {
-            self.send_status();
-            continue;
-            }
-                            Some(request) = requests.recv() => {
-                                sync.handle(read_time(), SyncInput::Received(request.peer, request.payload))
-                            }
-                            Some((id, result)) = results.recv() => match result {
-                                Ok(result) => sync.handle(read_time(), SyncInput::Done(id, result)),
-                                Err(error) => return tracing::warn!(%error, "cannot serve peers until the ledger is loaded"),
-                            },
-                        };
-            for effect in effects {
-                match effect {
-                    SyncEffect::Send(message) => {
-                        self.node.network.send_messages(read_time().monotonic_us, [(message, Duration::ZERO)]);
-                    }
-                    SyncEffect::Run(id, job) => {
-                        let sender = result_sender.clone();
-                        self.runner.spawn_job(job, move |result| drop(sender.send((id, result))));
-                    }
-                    _ => unreachable!("a sync without peers only serves"),
-                }
+            let select_seats = |peers: &BTreeSet<NetworkKey>| peers.iter().copied().filter(is_known).collect();
+            tokio::select! {
+                _ = status_timer.tick() => self.send_status(),
+                result = self.driver.handle_event(messages, select_seats) => match result {
+                    Ok(import) => assert!(import.is_none(), "a sync for a loading ledger imports nothing"),
+                    Err(error) => return tracing::warn!(%error, "cannot serve peers until the ledger is loaded"),
+                },
             }
         }
     }
@@ -124,7 +119,7 @@ impl LoadingServer<'_> {
             stored_round: None,
             late_seats: SignerBitmap::from_signers(0, []),
             progress: Progress {
-                round: RoundId { term: self.config.parameters.get_open_term(height), round: Round(0) },
+                round: RoundId { term: self.node.get_genesis().parameters.get_open_term(height), round: Round(0) },
                 decided_height: height,
                 committed_height: height,
                 finalized_height: height,

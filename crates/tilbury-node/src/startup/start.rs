@@ -236,8 +236,7 @@ impl Launcher {
         let replay_limit = count_replayable_blocks(&self.sync_config, self.config.storage.snapshot_interval_blocks);
         let min_height = Height(self.finalized.height.0.saturating_sub(replay_limit));
         let preferred_heights = min_height..=self.next_receipt_height.unwrap_or(Height(u64::MAX));
-        let server =
-            LoadingServer { node: &node, config: self.sync_config, runner: &sync_runner, finalized: &self.finalized };
+        let mut server = LoadingServer::new(&node, self.sync_config, &sync_runner, &self.finalized);
         let base = match server
             .serve_during(&mut self.inbound.sync, || restorer.load_base_state(allocations_file, &preferred_heights))?
         {
@@ -252,6 +251,7 @@ impl Launcher {
         };
         let RestoredLedger { ledger, stored } =
             server.serve_during(&mut self.inbound.sync, || restorer.replay_blocks(base))?;
+        let prefetched = server.into_prefetched();
         let state = ledger.get_finalized_state();
         let (header, proof) = (state.get_header(), node.stores.read_exact_proof(state.get_header().height)?);
 
@@ -260,7 +260,8 @@ impl Launcher {
         publisher.publish_state(state.clone(), proof.clone().map(Arc::new));
         publisher.publish_finalized_header(header);
         self.trace.record_event(TraceEvent::Started { finalized: header.compute_id() });
-        tracing::info!(height = %header.height, snapshot_height = %stored.snapshot_height, "loaded the ledger");
+        let prefetched_count = prefetched.count_blocks();
+        tracing::info!(height = %header.height, snapshot_height = %stored.snapshot_height, prefetched_count, "loaded the ledger");
         // This converts a file of an earlier release, so it follows the checks that can refuse the start.
         let signer = self.signer_file.map(|file| signer::load_signer(&self.config, file));
         let (signer_file, signer_state) = signer.transpose()?.unzip();
@@ -269,7 +270,9 @@ impl Launcher {
         }
         let signer_identity = SignerFile::read_identity(&signer::get_signer_path(&self.config))?;
         key_check::start_key_check(&node, signer_identity.map(|identity| identity.vote_key))?;
-        prefault::start_prefault(&node.supervisor, self.config.prefault_bytes)?;
+        // The prefetched blocks have touched their part of the heap, and free it once they are imported.
+        let prefault_bytes = self.config.prefault_bytes.saturating_sub(prefetched.estimate_heap_size());
+        prefault::start_prefault(&node.supervisor, prefault_bytes)?;
 
         let mut clock = ReplicaClock::new(self.faults.clone());
         let time = clock.read_time();
@@ -300,7 +303,7 @@ impl Launcher {
         };
         let mut consensus = Consensus::new(consensus_config, restored, time);
         self.recovery.into_iter().for_each(|request| consensus.request_recovery(request));
-        let sync = ChainSync::new(self.sync_config, header, time);
+        let sync = ChainSync::new(self.sync_config, header, time).with_prefetched(prefetched);
         log_signature_backend();
         let replica_config = ReplicaConfig {
             genesis: genesis.clone(),

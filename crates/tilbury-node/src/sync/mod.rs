@@ -1,5 +1,6 @@
 //! Connects [`tilbury_sync`] to a node's files, configuration and network.
 
+mod driver;
 mod join;
 mod peer_receipts;
 mod runner;
@@ -7,6 +8,7 @@ mod snapshot_download;
 mod store;
 mod trusted_block;
 
+pub(crate) use self::driver::SyncDriver;
 pub(crate) use self::join::{DownloadedSnapshot, download_snapshot};
 pub use self::peer_receipts::PeerReceiptClient;
 pub(crate) use self::runner::SyncRunner;

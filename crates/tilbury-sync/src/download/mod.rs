@@ -9,6 +9,7 @@ mod history;
 mod offer_check;
 mod pace;
 mod plan;
+mod prefetch;
 mod review;
 mod run;
 mod session;
@@ -16,5 +17,7 @@ mod signature_merge;
 mod snapshot;
 mod transfer;
 
+pub(crate) use self::prefetch::Prefetch;
+pub use self::prefetch::PrefetchedBlocks;
 pub(crate) use self::run::Run;
 pub(crate) use self::session::{Event, Session};

@@ -8,6 +8,7 @@ mod false_claims;
 mod faulty_peers;
 mod old_chains;
 mod own_blocks;
+mod prefetch;
 mod round_trips;
 mod slow_links;
 mod trust;
