@@ -17,7 +17,7 @@ use crate::LedgerJobError;
 use crate::delta_schedule::DeltaBase;
 
 /// Number of accounts from which a restart from the genesis state would take too long.
-const MIN_LARGE_GENESIS_ACCOUNT_COUNT: u64 = 1 << 24;
+const MIN_LARGE_GENESIS_ACCOUNT_COUNT: u64 = 1 << 22;
 /// Growth of the log beyond which a replay drops the base of the next delta, whose undo logs grow with it.
 const MAX_BASE_GROWTH_BYTES: u64 = 1 << 30;
 
