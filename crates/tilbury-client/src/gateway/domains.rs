@@ -11,12 +11,12 @@ const REGION_HANDSHAKE_TOLERANCE: Duration = Duration::from_millis(20);
 
 /// The evidence that two gateways share a failure domain, from the weakest to the strongest.
 ///
-/// A statement only adds to what the distances show. So if no gateway states a domain, or all state the same one, or
-/// each states another, the distances alone order them.
+/// The client measures the distances itself, so they come first. A statement only orders the gateways that the distances
+/// leave equal, as behind a load balancer. So no false statement makes a local gateway preferable to a remote one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct DomainOverlap {
-    has_same_statement: bool,
     has_same_distance: bool,
+    has_same_statement: bool,
 }
 
 impl GatewayPool {

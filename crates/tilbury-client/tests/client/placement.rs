@@ -67,6 +67,21 @@ async fn distances_decide_if_the_statements_are_missing_or_uniform_or_all_differ
 }
 
 #[tokio::test(start_paused = true)]
+async fn false_statements_do_not_put_both_connections_into_one_region() {
+    let chain = MockChain::start();
+    // The local gateway names another domain, and the remote one names the local domain.
+    let gateways = start_gateways(&chain, [(Some("a"), 0), (Some("b"), 0), (Some("a"), 20)]);
+    assert_eq!(find_active_index(&mut subscribe_terminal(&chain, &gateways)).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn statements_decide_between_gateways_at_one_distance() {
+    let chain = MockChain::start();
+    let gateways = start_gateways(&chain, [(Some("a"), 0), (Some("a"), 0), (Some("b"), 1)]);
+    assert_eq!(find_active_index(&mut subscribe_terminal(&chain, &gateways)).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn open_connection_leaves_a_late_gateway_and_returns() {
     let chain = MockChain::start();
     let gateways = start_gateways(&chain, [(Some("a"), 0), (Some("b"), 20), (Some("a"), 0)]);
