@@ -1,17 +1,29 @@
 //! The task that serves a subscription to one stream. As in [`super::session`], the futures of rare paths are boxed.
 
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::sync::{LazyLock, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
-use tilbury_api::{ClientMessage, FinalityMode, MIN_AUDIT_INTERVAL_MS, ReceiptStream, RetentionScope, ServerMessage};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
+use tilbury_api::{
+    ClientMessage, FinalityMode, MAX_PAGE_RECEIPT_COUNT, MIN_AUDIT_INTERVAL_MS, ReceiptStream, RetentionScope,
+    ServerMessage,
+};
 use tilbury_types::{AccountProof, HeaderProof, Height, decode};
 use tokio::time::{Instant, sleep_until};
 
 use super::pending_delivery::PendingDelivery;
 use super::registry::{Arrival, Delivery, Registration};
 use super::session::{Result, Session};
+use crate::backend::BacklogPage;
 use crate::websocket::Frames;
+
+/// Maximum number of pages of a long backlog that are read at once. On a busy gateway a read mostly waits for its threads, and one
+/// page at a time is then slower than the largest payee's stream (`journal/failure-domains.md`).
+const MAX_CONCURRENT_PAGE_COUNT: usize = 8;
 
 static PUSH_DELAY: LazyLock<metrics::Histogram> = LazyLock::new(|| metrics::histogram!("tilbury_gateway_push_seconds"));
 
@@ -68,6 +80,14 @@ fn build_frames(
         return Ok(Some(Frames::from_parts(&[&[tag], header_proof, encoded_part])));
     }
     Ok(Some(Frames::from_parts(&[&[tag], header_proof, &delivery.format.skip_receipts(encoded_part, sent_count)?])))
+}
+
+fn count_receipts(page: &BacklogPage) -> usize {
+    page.proofs.iter().map(|proof| proof.receipts.len()).sum()
+}
+
+fn is_full(page: &BacklogPage) -> bool {
+    count_receipts(page) == MAX_PAGE_RECEIPT_COUNT
 }
 
 impl Subscription {
@@ -188,13 +208,25 @@ impl Subscription {
 
     /// Sends the stored receipts from `next_sequence` up to the finalized tip.
     async fn replay_backlog(&mut self) -> Result<()> {
+        let (mut pages, mut page_count) = (VecDeque::new(), 1);
         loop {
-            let (backend, anchor_height) = (&self.session.service.backend, self.session.get_anchor_height());
-            let page = backend.read_backlog_page(self.stream, self.next_sequence, anchor_height, self.scope).await?;
+            if pages.is_empty() {
+                pages = self.read_pages(page_count).await?;
+            }
+            let page = pages.pop_front().expect("a page was read");
+            page_count = if is_full(&page) { (page_count + 1).min(MAX_CONCURRENT_PAGE_COUNT) } else { 1 };
             self.replayed_height = page.finalized_height;
             if !page.proofs.is_empty() {
-                self.next_sequence += page.proofs.iter().map(|proof| proof.receipts.len() as u64).sum::<u64>();
-                self.session.send_proofs(page.proofs).await?;
+                self.next_sequence += count_receipts(&page) as u64;
+                let mut sending = std::pin::pin!(self.session.send_proofs(page.proofs));
+                match futures_util::poll!(&mut sending) {
+                    Poll::Ready(result) => result?,
+                    // The client limits the rate. No memory limit counts the later pages, so they must not wait for it.
+                    Poll::Pending => {
+                        (pages, page_count) = (VecDeque::new(), 1);
+                        sending.await?;
+                    }
+                }
             }
             if let Some(height) = page.unproven_height {
                 self.session.raise_anchor(height).await?;
@@ -202,6 +234,24 @@ impl Subscription {
                 return Ok(());
             }
         }
+    }
+
+    /// Returns between one and `page_count` consecutive pages from `next_sequence` on, which it reads concurrently.
+    async fn read_pages(&self, page_count: usize) -> Result<VecDeque<BacklogPage>> {
+        let (backend, anchor_height) = (&self.session.service.backend, self.session.get_anchor_height());
+        let read_page =
+            |from_sequence| backend.read_backlog_page(self.stream, from_sequence, anchor_height, self.scope);
+        // A client chooses its first sequence number, which can be the highest `u64`.
+        let first_sequences = (self.next_sequence..=u64::MAX).step_by(MAX_PAGE_RECEIPT_COUNT).take(page_count);
+        let mut reads = FuturesOrdered::from_iter(first_sequences.map(read_page));
+        let mut pages = VecDeque::from([reads.next().await.expect("page_count is positive")?]);
+        // Only a full page ends where the next one starts. A later page that fails is read again as the first one.
+        while pages.back().is_some_and(is_full)
+            && let Some(Ok(page)) = reads.next().await
+        {
+            pages.push_back(page);
+        }
+        Ok(pages)
     }
 
     async fn send_account_proof(&mut self) -> Result<()> {

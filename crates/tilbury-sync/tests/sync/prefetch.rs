@@ -1,7 +1,7 @@
 //! Downloading the missed blocks while the ledger loads.
 
 use tilbury_sync::{ChainSync, PrefetchedBlocks, Request, SyncStore};
-use tilbury_types::{Height, Time};
+use tilbury_types::{Height, MAX_FINALITY_LAG, Time};
 
 use crate::catch_up::build_chains;
 use crate::chain::{Chain, EPOCH_LENGTH, SLOT_MS};
@@ -49,9 +49,11 @@ fn prefetch_follows_a_growing_chain_across_terms_and_no_block_is_downloaded_twic
 
         chain.extend_to(loaded_height + 20);
         let mut cluster = finish_loading(&node, &[&chain, &chain], prefetched);
-        cluster.run_until(|cluster| cluster.node.get_tip() == chain.get_tip());
-        assert!(list_requested_bodies(&cluster).iter().all(|height| *height > loaded_height));
+        // The blocks that the clock allows to be unfinalized are left to consensus.
+        cluster.run_until(|cluster| cluster.node.get_tip().height.0 + MAX_FINALITY_LAG >= chain.get_tip().height.0);
         assert_eq!(cluster.failed_peers, None, "consensus has asked for no sync");
+        cluster.run_sync();
+        assert!(list_requested_bodies(&cluster).iter().all(|height| *height > loaded_height));
         cluster.assert_equals_chain(&chain);
     }
 }
