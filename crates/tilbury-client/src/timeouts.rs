@@ -112,6 +112,8 @@ pub(crate) const RECOVERY_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const MIN_STALL_PROBE_DELAY: Duration = Duration::from_millis(500);
 /// Limit of that delay.
 pub(crate) const MAX_STALL_PROBE_DELAY: Duration = Duration::from_secs(8);
+/// Mean delay between two probes of a gateway whose commit feed shows the same stall.
+pub(crate) const FOLLOWED_STALL_PROBE_DELAY: Duration = Duration::from_secs(60);
 /// Longest time from the end of a stall to the audit that proves it. All clients see that end at the same time.
 pub(crate) const MAX_RESUMPTION_DELAY: Duration = Duration::from_secs(10);
 

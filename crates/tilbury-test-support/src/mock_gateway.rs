@@ -158,6 +158,7 @@ struct Server {
     /// See [`MockGateway::set_delay`].
     delay: Mutex<Duration>,
     finality_request_count: AtomicUsize,
+    status_request_count: AtomicUsize,
 }
 
 impl Server {
@@ -205,6 +206,7 @@ impl MockGateway {
             failure_domain: Mutex::new(None),
             delay: Mutex::default(),
             finality_request_count: AtomicUsize::new(0),
+            status_request_count: AtomicUsize::new(0),
         });
         let router = Router::new()
             .route(paths::STATUS, get(serve_status))
@@ -264,6 +266,10 @@ impl MockGateway {
     /// Returns the number of requests for a finality proof.
     pub fn get_finality_request_count(&self) -> usize {
         self.server.finality_request_count.load(Ordering::SeqCst)
+    }
+
+    pub fn get_status_request_count(&self) -> usize {
+        self.server.status_request_count.load(Ordering::SeqCst)
     }
 
     pub fn list_heartbeat_intervals_ms(&self) -> Vec<u64> {
@@ -370,6 +376,7 @@ async fn serve_controls(State(server): SharedServer, Path(address): Path<Address
 }
 
 async fn serve_status(State(server): SharedServer) -> Json<Status> {
+    server.status_request_count.fetch_add(1, Ordering::SeqCst);
     let state = server.lock_chain();
     let (height, timestamp_ms) = (state.get_finalized_height(), state.get_finalized_time_ms());
     Json(Status {

@@ -111,6 +111,11 @@ impl GatewayPool {
         states.iter().enumerate().map(judge_timeliness).collect()
     }
 
+    /// Returns the unverified height of the newest block in the open feed of the gateway at `index`.
+    pub(crate) fn get_announced_height(&self, index: usize) -> Option<Height> {
+        Some(self.get_gateway(index).watch_commit_feed()?.borrow().get_newest_block()?.height)
+    }
+
     fn watch_feeds(&self) -> Box<Feeds> {
         self.get_gateways().iter().map(|gateway| gateway.watch_commit_feed()).collect()
     }

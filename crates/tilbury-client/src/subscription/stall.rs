@@ -2,6 +2,9 @@
 //!
 //! In a stall of the chain, every terminal finds its gateway stale at the same time. Each keeps its connection, so that
 //! it receives the first final block at once, and asks each gateway for its status, with backoff.
+//!
+//! Each such probe opens a connection, and more terminals wait for a payment the longer the stall lasts. So a gateway whose
+//! commit feed shows the same stall is probed only rarely (`journal/backlog-recovery.md`).
 
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -11,10 +14,10 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use tilbury_types::Height;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::gateway::{GatewayPool, create_backoff, is_ahead, limit_response_time};
-use crate::timeouts::{MAX_STALL_PROBE_DELAY, MIN_STALL_PROBE_DELAY};
+use crate::timeouts::{FOLLOWED_STALL_PROBE_DELAY, MAX_STALL_PROBE_DELAY, MIN_STALL_PROBE_DELAY};
 
 /// It yields a gateway's index, the delays of its next probes, and its claimed height, which is zero if it is unusable.
 type Probe = BoxFuture<'static, (usize, ExponentialBackoff, Height)>;
@@ -55,8 +58,16 @@ impl StallMonitor {
 
     fn start_probe(&self, index: usize, delay: Duration, backoff: ExponentialBackoff) {
         let (gateway, timeout) = (self.pool.get_gateway(index).clone(), self.probe_timeout);
+        let (pool, stale_height) = (self.pool.clone(), self.stale_height);
         self.probes.push(Box::pin(async move {
+            // The feed shows one gateway, and a probe can reach another behind the same load balancer.
+            let latest_time = Instant::now() + FOLLOWED_STALL_PROBE_DELAY.mul_f64(rand::random_range(0.5..1.5));
             sleep(delay).await;
+            while Instant::now() < latest_time
+                && pool.get_announced_height(index).is_some_and(|height| !is_ahead(height, stale_height))
+            {
+                sleep(MIN_STALL_PROBE_DELAY).await;
+            }
             let status = limit_response_time(timeout, gateway.probe_status()).await.ok();
             (
                 index,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tilbury_client::{EventKind, GatewayError, Subscription, SubscriptionConfig};
 
+use crate::commit_feeds::run_subscription;
 use crate::subscription::{receive_until_audit, subscribe_lane};
 use tilbury_test_support::limit_time;
 use tilbury_test_support::mock_chain::{MockChain, build_transfer};
@@ -34,6 +35,20 @@ async fn connection_stays_open_while_every_gateway_is_equally_old() {
     let _chain = chain.start_blocks();
     assert_eq!(receive_until_audit(&mut subscription).await, (vec![1], vec![]));
     assert_eq!(gateways.each_ref().map(|gateway| gateway.list_heartbeat_intervals_ms().len()), [1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stall_that_the_commit_feeds_show_causes_only_rare_probes() {
+    let chain = MockChain::new();
+    let gateways = [(); 3].map(|()| MockGateway::start(&chain, Fault::None));
+    let mut subscription = subscribe_lane(create_pool(&gateways), chain.create_client(), 1, Default::default());
+    while !matches!(limit_time(subscription.receive_event()).await.unwrap().kind, EventKind::Stalled(..)) {}
+    run_subscription(&mut subscription, Duration::from_secs(25)).await;
+    let counts = gateways.each_ref().map(MockGateway::get_status_request_count);
+    assert!(counts.iter().all(|count| *count <= 1), "{counts:?}");
+    // A load balancer can hide a gateway that is ahead.
+    run_subscription(&mut subscription, Duration::from_secs(95)).await;
+    assert!(gateways.iter().zip(counts).all(|(gateway, count)| gateway.get_status_request_count() > count));
 }
 
 #[tokio::test(start_paused = true)]
