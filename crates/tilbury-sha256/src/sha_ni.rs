@@ -1,18 +1,19 @@
 //! The compression function of FIPS 180-4 for several messages at once. It reads and writes memory only through slices.
 
 use std::arch::x86_64::{
-    __m128i, _mm_add_epi32, _mm_alignr_epi8, _mm_extract_epi64, _mm_set_epi32, _mm_set_epi64x, _mm_sha256msg1_epu32,
-    _mm_sha256msg2_epu32, _mm_sha256rnds2_epu32, _mm_shuffle_epi8, _mm_shuffle_epi32, _mm_unpackhi_epi64,
-    _mm_unpacklo_epi64,
+    __m128i, _mm_add_epi32, _mm_alignr_epi8, _mm_extract_epi64, _mm_set_epi32, _mm_set_epi64x, _mm_set1_epi8,
+    _mm_sha256msg1_epu32, _mm_sha256msg2_epu32, _mm_sha256rnds2_epu32, _mm_shuffle_epi8, _mm_shuffle_epi32,
+    _mm_unpackhi_epi64, _mm_unpacklo_epi64,
 };
 use std::array::from_fn;
 use std::sync::LazyLock;
 
-/// Number of interleaved messages. Two leave the SHA unit partly idle, and a fourth gains at most 6%.
-const LANE_COUNT: usize = 3;
-const BLOCK_SIZE: usize = 64;
-/// The padding has at least the byte `0x80` and the message's length in bits.
-const MIN_PADDING_SIZE: usize = 1 + size_of::<u64>();
+use crate::{BLOCK_SIZE, Block, Digest, count_blocks};
+
+/// Number of interleaved messages. The states and the message schedules of two fit in the 16 registers.
+const MESSAGE_LANE_COUNT: usize = 2;
+/// Number of nodes whose first blocks are compressed together with the second blocks of as many earlier ones.
+const NODE_LANE_COUNT: usize = 3;
 
 /// The words `a` to `h` (FIPS 180-4, section 5.3.3).
 const INITIAL_STATE: [u32; 8] =
@@ -43,8 +44,6 @@ const NODE_LENGTH: usize = BLOCK_SIZE + 1;
 /// For each last byte of a node, the message schedule of its second block, plus [`ROUND_CONSTANTS`].
 static NODE_SCHEDULES: LazyLock<Vec<Schedule>> = LazyLock::new(|| (0..=u8::MAX).map(compute_node_schedule).collect());
 
-type Block = [u8; BLOCK_SIZE];
-
 #[repr(align(64))]
 struct Schedule([[u32; 4]; 16]);
 
@@ -70,38 +69,6 @@ struct State {
     cdgh: __m128i,
 }
 
-/// A message as a list of blocks.
-struct PaddedMessage<'a> {
-    whole_blocks: &'a [Block],
-    /// The rest of the message and its padding, in one or two blocks.
-    last_blocks: [Block; 2],
-}
-
-#[inline]
-fn count_blocks(message: &[u8]) -> usize {
-    (message.len() + MIN_PADDING_SIZE).div_ceil(BLOCK_SIZE)
-}
-
-impl<'a> PaddedMessage<'a> {
-    const EMPTY: Self = Self { whole_blocks: &[], last_blocks: [[0; BLOCK_SIZE]; 2] };
-
-    /// Writes `message` into [`Self::EMPTY`]. Returning a new value instead would copy the last blocks again.
-    #[inline]
-    fn set_message(&mut self, message: &'a [u8]) {
-        let (whole_blocks, rest) = message.as_chunks();
-        self.whole_blocks = whole_blocks;
-        let bytes = &mut self.last_blocks.as_flattened_mut()[..count_blocks(rest) * BLOCK_SIZE];
-        bytes[..rest.len()].copy_from_slice(rest);
-        bytes[rest.len()] = 0x80;
-        *bytes.last_chunk_mut().expect("there is a block") = (8 * message.len() as u64).to_be_bytes();
-    }
-
-    #[inline]
-    fn get_block(&self, index: usize) -> &Block {
-        self.whole_blocks.get(index).unwrap_or_else(|| &self.last_blocks[index - self.whole_blocks.len()])
-    }
-}
-
 /// Returns the vector whose lowest word is the first of `words`.
 #[inline]
 #[target_feature(enable = "sse4.1")]
@@ -109,13 +76,18 @@ fn load_words(words: [u32; 4]) -> __m128i {
     _mm_set_epi32(words[3].cast_signed(), words[2].cast_signed(), words[1].cast_signed(), words[0].cast_signed())
 }
 
+#[inline]
+#[target_feature(enable = "sse4.1")]
+fn load_bytes(bytes: &[u8; 16]) -> __m128i {
+    let value = i128::from_le_bytes(*bytes);
+    _mm_set_epi64x((value >> 64) as i64, value as i64)
+}
+
 /// Returns the four big-endian words of `bytes`, the first one as the lowest.
 #[inline]
 #[target_feature(enable = "sse4.1")]
-fn load_message_words(bytes: &[u8; 16]) -> __m128i {
-    let value = i128::from_le_bytes(*bytes);
-    let byte_indices = _mm_set_epi64x(0x0c0d_0e0f_0809_0a0b, 0x0405_0607_0001_0203);
-    _mm_shuffle_epi8(_mm_set_epi64x((value >> 64) as i64, value as i64), byte_indices)
+fn decode_words(bytes: __m128i) -> __m128i {
+    _mm_shuffle_epi8(bytes, _mm_set_epi64x(0x0c0d_0e0f_0809_0a0b, 0x0405_0607_0001_0203))
 }
 
 /// Returns the words of `vector` in big-endian order, the highest one first.
@@ -154,7 +126,7 @@ impl State {
 
     #[inline]
     #[target_feature(enable = "sse4.1")]
-    fn write_digest(self, digest: &mut [u8; 32]) {
+    fn write_digest(self, digest: &mut Digest) {
         digest[..16].copy_from_slice(&encode_words(_mm_unpackhi_epi64(self.cdgh, self.abef)));
         digest[16..].copy_from_slice(&encode_words(_mm_unpacklo_epi64(self.cdgh, self.abef)));
     }
@@ -176,92 +148,130 @@ fn run_step<const STEP: usize, const COUNT: usize>(states: &mut [State; COUNT], 
     }
 }
 
+/// Expands `$body` for each step, with the constant `$step`. With constant indices, the schedules stay in registers.
+macro_rules! for_each_step {
+    ($step:ident, $body:block) => { for_each_step!($step, $body, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15) };
+    ($step:ident, $body:block, $($value:literal)*) => { $({ const $step: usize = $value; $body })* };
+}
+
 #[inline]
 #[target_feature(enable = "sha,sse4.1")]
-fn compress_blocks<const COUNT: usize>(states: &mut [State; COUNT], blocks: [&Block; COUNT]) {
-    let mut schedules = [[load_words([0; 4]); 4]; COUNT];
+fn compress_blocks(states: &mut [State; MESSAGE_LANE_COUNT], blocks: [&Block; MESSAGE_LANE_COUNT]) {
+    let mut schedules = [[load_words([0; 4]); 4]; MESSAGE_LANE_COUNT];
     for (schedule, block) in schedules.iter_mut().zip(blocks) {
         for (words, bytes) in schedule.iter_mut().zip(block.as_chunks().0) {
-            *words = load_message_words(bytes);
+            *words = decode_words(load_bytes(bytes));
         }
     }
     let mut working_states = *states;
-    // With constant indices, the compiler keeps the schedules in registers.
-    macro_rules! run_steps {
-        ($($step:literal)*) => { $(run_step::<$step, COUNT>(&mut working_states, &mut schedules);)* };
-    }
-    run_steps!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
+    for_each_step!(STEP, { run_step::<STEP, MESSAGE_LANE_COUNT>(&mut working_states, &mut schedules) });
     for (state, working_state) in states.iter_mut().zip(working_states) {
         state.add_state(working_state);
     }
 }
 
-/// Returns the digests of `messages`, which have the same number of blocks.
-#[inline]
+/// See [`crate::ShaExtensions::hash_padded_messages`]. A lane that has finished its message takes the next one.
 #[target_feature(enable = "sha,sse4.1")]
-fn hash_lanes<const COUNT: usize>(messages: [&[u8]; COUNT]) -> [[u8; 32]; COUNT] {
-    let mut padded_messages = [PaddedMessage::EMPTY; COUNT];
-    for (padded, message) in padded_messages.iter_mut().zip(messages) {
-        padded.set_message(message);
-    }
-    let mut states = [State::new(); COUNT];
-    for index in 0..count_blocks(messages[0]) {
-        compress_blocks(&mut states, padded_messages.each_ref().map(|padded| padded.get_block(index)));
-    }
-    let mut digests = [[0; 32]; COUNT];
-    for (digest, state) in digests.iter_mut().zip(states) {
-        state.write_digest(digest);
-    }
-    digests
-}
-
-/// As [`hash_lanes`], but it neither pads nor expands the second blocks.
-#[inline]
-#[target_feature(enable = "sha,sse4.1")]
-fn hash_nodes(nodes: [&[u8; NODE_LENGTH]; LANE_COUNT]) -> [[u8; 32]; LANE_COUNT] {
-    let all_schedules = &*NODE_SCHEDULES;
-    let schedules = nodes.map(|node| &all_schedules[usize::from(node[BLOCK_SIZE])].0);
-    let mut states = [State::new(); LANE_COUNT];
-    compress_blocks(&mut states, nodes.map(|[first_block @ .., _]| first_block));
-    let mut working_states = states;
-    for step in 0..ROUND_CONSTANTS.len() {
-        for (state, schedule) in working_states.iter_mut().zip(schedules) {
-            state.run_rounds(load_words(schedule[step]));
+pub(crate) fn hash_padded_messages(mut blocks: &[Block], lengths: &[u32], digests: &mut [Digest]) {
+    let mut messages = lengths.iter().enumerate().map(|(index, length)| {
+        (index, blocks.split_off(..count_blocks(*length as usize)).expect("blocks has every message of lengths"))
+    });
+    // Each lane has the index of its message, and the blocks that remain of it.
+    let Some(first_message) = messages.next() else { return };
+    let mut lanes = [first_message, messages.next().unwrap_or(first_message)];
+    let mut states = [State::new(); MESSAGE_LANE_COUNT];
+    loop {
+        let next_blocks = lanes.each_mut().map(|(_, blocks)| blocks.split_off_first().expect("a lane has a block"));
+        compress_blocks(&mut states, next_blocks);
+        for lane in 0..MESSAGE_LANE_COUNT {
+            if let (index, []) = lanes[lane] {
+                states[lane].write_digest(&mut digests[index]);
+                if let Some(message) = messages.next() {
+                    lanes[lane] = message;
+                    states[lane] = State::new();
+                }
+            }
+        }
+        // An idle lane repeats the other one, which would otherwise wait just as long for its own results.
+        match lanes.map(|(_, blocks)| blocks.is_empty()) {
+            [false, false] => {}
+            [true, false] => (lanes[0], states[0]) = (lanes[1], states[1]),
+            [false, true] => (lanes[1], states[1]) = (lanes[0], states[0]),
+            [true, true] => return,
         }
     }
-    let mut digests = [[0; 32]; LANE_COUNT];
-    for ((digest, mut state), working_state) in digests.iter_mut().zip(states).zip(working_states) {
-        state.add_state(working_state);
-        state.write_digest(digest);
+}
+
+/// Nodes whose first blocks are compressed.
+#[derive(Clone, Copy)]
+struct StartedNodes {
+    states: [State; NODE_LANE_COUNT],
+    second_schedules: [&'static Schedule; NODE_LANE_COUNT],
+}
+
+/// If `STARTS`, compresses the first blocks of `nodes` into `started`. If `FINISHES`, it meanwhile compresses the second
+/// blocks of the nodes that `started` had, which need no registers for their schedules, and writes their `digests`.
+#[inline]
+#[target_feature(enable = "sha,sse4.1")]
+fn advance_nodes<const STARTS: bool, const FINISHES: bool>(
+    started: &mut StartedNodes,
+    prefix: u8,
+    nodes: &[[&Digest; 2]],
+    digests: &mut [Digest],
+) {
+    let earlier = *started;
+    let mut schedules = [[load_words([0; 4]); 4]; NODE_LANE_COUNT];
+    if STARTS {
+        let all_schedules = &**NODE_SCHEDULES;
+        for (lane, schedule) in schedules.iter_mut().enumerate() {
+            // The lanes after the last node repeat it.
+            let halves = nodes[lane.min(nodes.len() - 1)];
+            started.second_schedules[lane] = &all_schedules[usize::from(halves[1][size_of::<Digest>() - 1])];
+            // The prefix shifts the hashes by one byte.
+            let mut previous_bytes = _mm_set1_epi8(prefix.cast_signed());
+            for (index, words) in schedule.iter_mut().enumerate() {
+                let bytes = load_bytes(&halves[index / 2].as_chunks().0[index % 2]);
+                *words = decode_words(_mm_alignr_epi8::<15>(bytes, previous_bytes));
+                previous_bytes = bytes;
+            }
+        }
     }
-    digests
-}
-
-/// This function and the next are not generic, so that a debug build of the caller still uses this crate's optimized code.
-#[target_feature(enable = "sha,sse4.1")]
-fn hash_group(messages: [&[u8]; LANE_COUNT]) -> [[u8; 32]; LANE_COUNT] {
-    match messages.map(TryInto::try_into) {
-        [Ok(first), Ok(second), Ok(third)] => hash_nodes([first, second, third]),
-        _ => hash_lanes(messages),
+    let mut first_states = [State::new(); NODE_LANE_COUNT];
+    let mut second_states = earlier.states;
+    for_each_step!(STEP, {
+        if STARTS {
+            run_step::<STEP, NODE_LANE_COUNT>(&mut first_states, &mut schedules);
+        }
+        if FINISHES {
+            for (state, schedule) in second_states.iter_mut().zip(earlier.second_schedules) {
+                state.run_rounds(load_words(schedule.0[STEP]));
+            }
+        }
+    });
+    let mut finished_digests = [[0; _]; NODE_LANE_COUNT];
+    for lane in 0..NODE_LANE_COUNT {
+        first_states[lane].add_state(State::new());
+        second_states[lane].add_state(earlier.states[lane]);
+        second_states[lane].write_digest(&mut finished_digests[lane]);
+    }
+    started.states = first_states;
+    match digests.first_chunk_mut() {
+        Some(digests) => *digests = finished_digests,
+        None => digests.copy_from_slice(&finished_digests[..digests.len()]),
     }
 }
 
+/// See [`crate::ShaExtensions::hash_nodes`].
 #[target_feature(enable = "sha,sse4.1")]
-fn hash_message(message: &[u8]) -> [u8; 32] {
-    hash_lanes([message])[0]
-}
-
-/// See [`crate::hash_interleaved`].
-#[target_feature(enable = "sha,sse4.1")]
-pub(crate) fn hash_messages<M: AsRef<[u8]>>(mut messages: &[M], mut push_digest: impl FnMut([u8; 32])) {
-    while let Some(first) = messages.first().map(AsRef::as_ref) {
-        let lanes = messages.first_chunk::<LANE_COUNT>().map(|lanes| lanes.each_ref().map(AsRef::as_ref));
-        if let Some(lanes) = lanes.filter(|lanes| lanes.iter().all(|it| count_blocks(it) == count_blocks(first))) {
-            hash_group(lanes).into_iter().for_each(&mut push_digest);
-            messages = &messages[LANE_COUNT..];
-        } else {
-            push_digest(hash_message(first));
-            messages = &messages[1..];
+pub(crate) fn hash_nodes(prefix: u8, nodes: &[[&Digest; 2]], digests: &mut [Digest]) {
+    let mut node_groups = nodes.chunks(NODE_LANE_COUNT);
+    let Some(first_group) = node_groups.next() else { return };
+    let mut started = StartedNodes { states: [State::new(); _], second_schedules: [&NODE_SCHEDULES[0]; _] };
+    advance_nodes::<true, false>(&mut started, prefix, first_group, &mut []);
+    for group_digests in digests.chunks_mut(NODE_LANE_COUNT) {
+        match node_groups.next() {
+            Some(group) => advance_nodes::<true, true>(&mut started, prefix, group, group_digests),
+            None => advance_nodes::<false, true>(&mut started, prefix, &[], group_digests),
         }
     }
 }

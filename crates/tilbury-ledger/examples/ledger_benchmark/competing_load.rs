@@ -46,5 +46,9 @@ pub(crate) fn read_ledger_cpu_time() -> Result<Duration> {
             worker_time += Duration::from_nanos(run_time_ns);
         }
     }
-    Ok(if has_verifiers { ThreadTime::try_now()?.as_duration() + worker_time } else { ProcessTime::try_now()?.as_duration() })
+    Ok(if has_verifiers {
+        ThreadTime::try_now()?.as_duration() + worker_time
+    } else {
+        ProcessTime::try_now()?.as_duration()
+    })
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use tilbury_types::merkle::MerkleTree;
-use tilbury_types::{Domain, Hash, hash_fixed_messages};
+use tilbury_types::{Domain, Hash, hash_pairs};
 
 /// The complete subtrees of the first runs of receipts.
 #[derive(Default)]
@@ -35,7 +35,7 @@ impl Subtrees {
             level.reserve((self.expected_leaf_count >> height).saturating_sub(level.len()).max(nodes.len()) + 1);
             level.extend(nodes);
             let pairs = level[first_index..].as_chunks().0;
-            nodes = hash_fixed_messages::<65>(Domain::MerkleNode, pairs.iter().map(Hash::join_pair));
+            nodes = hash_pairs(Domain::MerkleNode, pairs.iter());
         }
     }
 }

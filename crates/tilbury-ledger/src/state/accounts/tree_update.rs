@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use tilbury_types::{Domain, Hash, hash_fixed_messages};
+use tilbury_types::{Domain, Hash, hash_pairs};
 
 use super::hash_tree::{Child, HashTree, LOGGED_DEPTH, LeafLink, MAX_BUCKET_LENGTH, Slot, TreeVersion};
 use super::path::{LeafKey, SHARD_DEPTH, count_left_keys, sort_keys};
@@ -225,9 +225,9 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
             let inputs = subtrees.iter().map(|[slot, _]| {
                 let index = (slot & !INNER_FLAG) as usize / 2;
                 let is_node = slot & INNER_FLAG == 0;
-                Hash::join_pair(if is_node { &self.tree.pairs[index].0 } else { &self.inner_pairs[index] })
+                if is_node { &self.tree.pairs[index].0 } else { &self.inner_pairs[index] }
             });
-            let hashes = hash_fixed_messages::<65>(Domain::AccountNode, inputs);
+            let hashes = hash_pairs(Domain::AccountNode, inputs);
             subtrees.iter().zip(hashes).for_each(|([_, slot], hash)| self.store_hash(*slot, hash));
         }
     }
