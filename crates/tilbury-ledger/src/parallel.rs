@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
-use rayon::slice::ParallelSliceMut;
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use tilbury_parallel::ThreadPool;
 
 /// Number of transactions or accounts for which one more thread pays. They take about 20 times as long as waking it.
 const WORK_COUNT_PER_THREAD: usize = 1024;
@@ -18,26 +17,40 @@ const MIN_DOUBLE_READING_WORK_COUNT: usize = 1 << 22;
 /// Number of items whose cache misses [`warm_cache`] should overlap.
 pub(crate) const WARM_GROUP_LENGTH: usize = 64;
 
-static THREAD_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| build_pool("ledger", 1));
+/// Number of times that [`sort_by_key`] halves its items for the threads.
+const SORT_SPLIT_COUNT: usize = 5;
 
-/// Returns a pool that has `threads_per_core` together with the calling thread, or `None` if it needs no thread or the
-/// operating system refuses them.
-fn build_pool(name: &'static str, threads_per_core: usize) -> Option<ThreadPool> {
-    let thread_count = threads_per_core * std::thread::available_parallelism().map_or(1, usize::from) - 1;
-    let builder = ThreadPoolBuilder::new().num_threads(thread_count);
-    (thread_count > 0).then(|| builder.thread_name(move |index| format!("{name}-{index}")).build().ok()).flatten()
+/// Work that can run in one job with work of other types. A job costs a wakeup per thread, and a wait for the last task.
+pub(crate) type Task<'a> = Box<dyn FnOnce() + Send + 'a>;
+
+static THREAD_POOL: LazyLock<ThreadPool> = LazyLock::new(|| build_pool("ledger", 1));
+
+/// Returns a pool that has `threads_per_core` together with the calling thread.
+fn build_pool(name: &'static str, threads_per_core: usize) -> ThreadPool {
+    ThreadPool::start(name, threads_per_core * std::thread::available_parallelism().map_or(1, usize::from) - 1)
 }
 
 fn find_pool(work_count: usize) -> Option<&'static ThreadPool> {
-    (work_count >= MIN_PARALLEL_WORK_COUNT).then(|| THREAD_POOL.as_ref()).flatten()
+    (work_count >= MIN_PARALLEL_WORK_COUNT).then(|| &*THREAD_POOL)
 }
 
 /// Sorts `items`, on the worker threads if they are many. It may reorder items with equal keys.
 pub(crate) fn sort_by_key<T: Send, K: Ord>(items: &mut [T], get_key: impl Fn(&T) -> K + Send + Sync) {
-    match find_pool(items.len()) {
-        Some(pool) => pool.install(|| items.par_sort_unstable_by_key(get_key)),
-        None => items.sort_unstable_by_key(get_key),
+    let item_count = items.len();
+    let mut parts = vec![items];
+    for _ in 0..SORT_SPLIT_COUNT.min((item_count / WORK_COUNT_PER_THREAD).checked_ilog2().unwrap_or(0) as usize) {
+        let halves = map_tasks(parts, item_count, |part| {
+            let (lower, _, upper) = part.select_nth_unstable_by_key(part.len() / 2, &get_key);
+            [lower, upper]
+        });
+        parts = halves.into_flattened();
     }
+    map_tasks(parts, item_count, |part| part.sort_unstable_by_key(&get_key));
+}
+
+/// Runs `tasks` as [`map_tasks`] does. The longest ones should come first.
+pub(crate) fn run_tasks<'a>(tasks: impl IntoIterator<Item = Task<'a>>, work_count: usize) {
+    map_tasks(tasks, work_count, |task| task());
 }
 
 /// Maps `tasks` in order, on the worker threads if they cover a large `work_count` of transactions or accounts.
@@ -57,7 +70,7 @@ pub(crate) fn map_reading_tasks<T: Send, U: Send>(
     run_task: impl Fn(T) -> U + Send + Sync,
 ) -> Vec<U> {
     let threads_per_core = if work_count >= MIN_DOUBLE_READING_WORK_COUNT { 2 } else { 1 };
-    let pool = (work_count >= MIN_READING_WORK_COUNT).then(|| build_pool("ledger-load", threads_per_core)).flatten();
+    let pool = (work_count >= MIN_READING_WORK_COUNT).then(|| build_pool("ledger-load", threads_per_core));
     map_on_pool(pool.as_ref(), tasks, work_count, run_task)
 }
 
@@ -71,7 +84,7 @@ fn map_on_pool<T: Send, U: Send>(
 ) -> Vec<U> {
     let Some(pool) = pool else { return tasks.into_iter().map(run_task).collect() };
     let tasks = Vec::from_iter(tasks);
-    let thread_count = tasks.len().min(work_count / WORK_COUNT_PER_THREAD).min(pool.current_num_threads() + 1);
+    let thread_count = tasks.len().min(work_count / WORK_COUNT_PER_THREAD);
     fill_results(tasks.len(), |results| {
         let queue = Mutex::new(tasks.into_iter().zip(results));
         let drain_queue = || {
@@ -79,9 +92,8 @@ fn map_on_pool<T: Send, U: Send>(
                 *result = Some(run_task(task));
             }
         };
-        // In a parallel iterator, workers wait for each other with `sched_yield`, which takes long on a saturated core.
-        pool.in_place_scope_fifo(|scope| {
-            (1..thread_count).for_each(|_| scope.spawn_fifo(|_| drain_queue()));
+        pool.run_with_helpers(&drain_queue, |helpers| {
+            helpers.request_calls(thread_count.saturating_sub(1));
             drain_queue();
         });
     })
@@ -103,12 +115,12 @@ pub(crate) fn map_produced_tasks<T: Send, U: Send>(
                 *result = Some(run_task(task));
             }
         };
-        pool.in_place_scope_fifo(|scope| {
+        pool.run_with_helpers(&drain_queue, |helpers| {
             for (index, item) in tasks.zip(results).enumerate() {
                 queue.lock().push_back(item);
                 // The calling thread is free for the last task, so it needs no worker.
                 if index + 1 < task_count {
-                    scope.spawn_fifo(|_| drain_queue());
+                    helpers.request_calls(1);
                 }
             }
             drain_queue();
@@ -140,6 +152,17 @@ mod tests {
     }
 
     #[test]
+    fn items_are_sorted_with_every_number_of_splits() {
+        for item_count in [0, 1, 2047, 2048, 5000, 70_000] {
+            let mut items = Vec::from_iter((0..item_count).map(|index: u32| index.wrapping_mul(0x9e37_79b9) >> 20));
+            let mut expected = items.clone();
+            expected.sort_unstable();
+            sort_by_key(&mut items, |item| *item);
+            assert!(items == expected, "item_count {item_count}");
+        }
+    }
+
+    #[test]
     fn produced_tasks_keep_their_order() {
         let results = map_produced_tasks(0..100, MIN_PARALLEL_WORK_COUNT, |task| 2 * task);
         assert_eq!(results, Vec::from_iter((0..200).step_by(2)));
@@ -147,12 +170,13 @@ mod tests {
 
     #[test]
     fn reading_tasks_occupy_no_worker_thread() {
-        let pool = THREAD_POOL.as_ref().expect("the test needs two cores");
+        assert!(std::thread::available_parallelism().unwrap().get() > 1, "the test needs two cores");
         // Each of two tasks waits for the other, so the calling thread runs exactly one.
         let barrier = std::sync::Barrier::new(2);
         let count_workers = |()| {
             barrier.wait();
-            usize::from(pool.current_thread_index().is_some())
+            let suffix = std::thread::current().name().and_then(|name| name.strip_prefix("ledger-")).map(String::from);
+            usize::from(suffix.is_some_and(|suffix| suffix.parse::<usize>().is_ok()))
         };
         assert_eq!(map_tasks([(); 2], MIN_PARALLEL_WORK_COUNT, count_workers).iter().sum::<usize>(), 1);
         assert_eq!(map_reading_tasks([(); 2], MIN_READING_WORK_COUNT, count_workers), [0, 0]);
