@@ -5,6 +5,7 @@ mod encoded_record;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_parallel::prefetch_value;
 use tilbury_types::state::{StateLeaf, compute_account_path};
 use tilbury_types::{AccountRecord, Address, Amount, AssetId, Domain, Hash, Lane, encode, hash_value};
 
@@ -31,14 +32,15 @@ pub(crate) enum Record {
 }
 
 impl Record {
-    /// Reads the record's allocation if it has one, for [`crate::parallel::warm_cache`].
+    /// Starts loading the record's allocation if it has one.
     #[inline]
-    pub(crate) fn load_heap_byte(&self) -> u64 {
+    pub(crate) fn prefetch_allocation(&self) {
+        // The variant is unpredictable, so it selects an address and not a branch.
         let bytes = match self {
             Self::Compact(_) => &[0],
             Self::Encoded(record) => record.as_bytes(),
         };
-        bytes[0].into()
+        prefetch_value(bytes);
     }
 }
 

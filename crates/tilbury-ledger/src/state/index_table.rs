@@ -1,14 +1,16 @@
 //! A hash table of the indices `0..length` of an append-only list, with a fixed capacity and linear probing.
 //!
 //! One thread can append and remove the newest indices while others look up older ones: no probe sequence of an older
-//! index passes the slot of a newer one. A lookup is one cache miss, which [`IndexTable::load_slot`] can start early.
+//! index passes the slot of a newer one. A lookup is one cache miss, which [`IndexTable::prefetch_slots`] can start early.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crate::parallel::{WARM_GROUP_LENGTH, warm_cache};
+use tilbury_parallel::prefetch_value;
+
+use crate::parallel::WARM_GROUP_LENGTH;
 
 /// The secret keys of all tables. They affect the layout of a table, and no result.
 static HASH_KEYS: LazyLock<[u64; 2]> = LazyLock::new(|| [0u8, 1].map(|index| RandomState::new().hash_one(index)));
@@ -41,7 +43,7 @@ impl IndexTable {
         let slots = (0..=capacity * 3 / 2).map(|_| AtomicU32::new(0)).collect();
         let table = Self { slots, index_mask: ((capacity + 1).next_power_of_two() - 1) as u32 };
         for (first_index, group) in (0..).step_by(WARM_GROUP_LENGTH).zip(hashes.chunks(WARM_GROUP_LENGTH)) {
-            warm_cache(group.iter().map(|hash| table.load_slot(*hash)));
+            group.iter().for_each(|hash| table.prefetch_slots(*hash));
             (first_index..).zip(group).for_each(|(index, hash)| table.push_index(index, *hash));
         }
         table
@@ -57,19 +59,14 @@ impl IndexTable {
         if position + 1 == self.slots.len() { 0 } else { position + 1 }
     }
 
-    /// Reads the first slot of `hash`, for [`crate::parallel::warm_cache`].
+    /// Starts loading the first slot of `hash` and a later one, which together span the usual sequence of
+    /// [`Self::iterate_candidates`].
     #[inline]
-    pub(crate) fn load_slot(&self, hash: u64) -> u64 {
-        self.slots.get(self.get_first_position(hash)).map_or(0, |slot| slot.load(Relaxed).into())
-    }
-
-    /// Returns the first slot of `hash` and a later one, which together span the usual sequence of
-    /// [`Self::iterate_candidates`]. It reads neither.
-    #[inline]
-    pub(crate) fn locate_slots(&self, hash: u64) -> Option<[&AtomicU32; 2]> {
+    pub(crate) fn prefetch_slots(&self, hash: u64) {
         const USUAL_PROBE_COUNT: usize = 7;
-        let slots = &self.slots[self.get_first_position(hash)..];
-        Some([slots.first()?, slots.get(USUAL_PROBE_COUNT).or(slots.last())?])
+        let position = self.get_first_position(hash);
+        self.slots.get(position).into_iter().for_each(prefetch_value);
+        self.slots.get(position + USUAL_PROBE_COUNT).into_iter().for_each(prefetch_value);
     }
 
     /// Returns the first index with `hash` for which `is_match` holds.

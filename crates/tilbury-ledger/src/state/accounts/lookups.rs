@@ -1,7 +1,5 @@
 //! Finds the rows of many accounts from any thread, so that their cache misses overlap.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use parking_lot::{RwLock, RwLockReadGuard};
 use tilbury_types::Address;
 
@@ -9,14 +7,14 @@ use super::path::{PathPrefix, compute_path_prefixes};
 use super::rows::Rows;
 use super::version::AccountsVersion;
 use crate::account::Account;
-use crate::parallel::{WARM_GROUP_LENGTH, warm_cache};
+use crate::parallel::WARM_GROUP_LENGTH;
 
 /// The result of a search in a shard's index, which has compared no address.
 pub(super) struct Lookup<'a> {
     pub(super) prefix: PathPrefix,
     /// `None` if the shard could not be locked.
     pub(super) rows: Option<RwLockReadGuard<'a, Rows>>,
-    /// The first candidate, which is in the CPU cache.
+    /// The first candidate, which is being loaded into the CPU cache.
     pub(super) row_index: Option<u32>,
     /// Whether there are further candidates.
     pub(super) is_ambiguous: bool,
@@ -49,17 +47,16 @@ impl AccountsVersion {
                 let rows = lock_rows(&self.store[prefix.get_shard_index()].rows);
                 Lookup { prefix, rows, row_index: None, is_ambiguous: false }
             }));
-            // A shorter loop overlaps more cache misses, so the addresses are computed first.
-            let slots = Vec::from_iter(lookups.iter().filter_map(|it| it.rows.as_ref()?.locate_slots(it.prefix)));
-            warm_cache(slots.as_flattened().iter().map(|slot| slot.load(Relaxed).into()));
+            for lookup in &lookups {
+                lookup.rows.iter().for_each(|rows| rows.prefetch_slots(lookup.prefix));
+            }
             for lookup in &mut lookups {
                 let Some(rows) = &lookup.rows else { continue };
                 let mut row_indices = rows.iterate_candidate_rows(lookup.prefix, self.get_row_count(lookup.prefix));
                 lookup.row_index = row_indices.next();
                 lookup.is_ambiguous = lookup.row_index.is_some() && row_indices.next().is_some();
+                lookup.row_index.into_iter().for_each(|row_index| rows.prefetch_row(row_index));
             }
-            let accounts = Vec::from_iter(lookups.iter().filter_map(Lookup::get_account));
-            warm_cache(accounts.into_iter().map(|account| account.address.0[0].into()));
             visit_group(&lookups);
             lookups.clear();
         }
@@ -67,8 +64,9 @@ impl AccountsVersion {
 
     /// Loads what [`Self::find_account`] reads for `addresses` into the CPU cache.
     pub(crate) fn warm_accounts(&self, addresses: impl ExactSizeIterator<Item = Address>) {
-        let load_record = |it: &Lookup| Some(it.get_account()?.record.load_heap_byte());
-        let warm_records = |group: &[Lookup]| warm_cache(group.iter().filter_map(load_record));
+        let warm_records = |group: &[Lookup]| {
+            group.iter().filter_map(Lookup::get_account).for_each(|account| account.record.prefetch_allocation());
+        };
         self.visit_lookups(&compute_path_prefixes(addresses), RwLock::try_read_recursive, warm_records);
     }
 }

@@ -1,15 +1,14 @@
 //! The accounts of one shard, updated in place. An undo log lets a reader see an earlier version.
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicU32;
 
+use tilbury_parallel::prefetch_value;
 use tilbury_types::Address;
 
 use super::capacity::drop_oldest;
 use super::paged_list::PagedList;
 use super::path::{LeafKey, PathPrefix, compute_path_prefixes};
 use crate::account::{Account, Record};
-use crate::parallel::warm_cache;
 use crate::state::index_table::IndexTable;
 
 /// An account in one cache line. It keeps its index until the block that created it is reverted.
@@ -62,10 +61,10 @@ impl Rows {
         }
     }
 
-    /// Reads the first memory that finding `prefix` needs, for [`crate::parallel::warm_cache`].
+    /// Starts loading the first memory that finding `prefix` needs.
     #[inline]
-    pub(super) fn load_slot(&self, prefix: PathPrefix) -> u64 {
-        self.row_indices.load_slot(prefix.compute_table_hash())
+    pub(super) fn prefetch_slots(&self, prefix: PathPrefix) {
+        self.row_indices.prefetch_slots(prefix.compute_table_hash());
     }
 
     /// Returns the row that most likely has `prefix`, without reading it.
@@ -74,22 +73,16 @@ impl Rows {
         self.row_indices.find_index(prefix.compute_table_hash(), |_| true)
     }
 
-    /// See [`IndexTable::locate_slots`].
-    #[inline]
-    pub(super) fn locate_slots(&self, prefix: PathPrefix) -> Option<[&AtomicU32; 2]> {
-        self.row_indices.locate_slots(prefix.compute_table_hash())
-    }
-
     /// Iterates over those of the first `row_count` rows that can have the short path of `prefix`, without reading them.
     #[inline]
     pub(super) fn iterate_candidate_rows(&self, prefix: PathPrefix, row_count: u32) -> impl Iterator<Item = u32> {
         self.row_indices.iterate_candidates(prefix.compute_table_hash()).filter(move |index| *index < row_count)
     }
 
-    /// Reads the row `row_index` if there is one, for [`crate::parallel::warm_cache`].
+    /// Starts loading the row `row_index` if there is one.
     #[inline]
-    pub(super) fn load_row(&self, row_index: u32) -> u64 {
-        self.rows.get(row_index as usize).map_or(0, |row| row.undo_position)
+    pub(super) fn prefetch_row(&self, row_index: u32) {
+        self.rows.get(row_index as usize).into_iter().for_each(prefetch_value);
     }
 
     #[inline]
@@ -120,10 +113,10 @@ impl Rows {
         Account { address: self.get_newest(row_index).address, record: self.get_record(row_index, version).clone() }
     }
 
-    /// Loads the newest accounts of `row_indices` into the CPU cache.
-    pub(super) fn warm_rows(&self, row_indices: impl Iterator<Item = u32> + Clone) {
-        warm_cache(row_indices.clone().map(|row_index| self.load_row(row_index)));
-        warm_cache(row_indices.map(|row_index| self.get_newest(row_index).record.load_heap_byte()));
+    /// Loads the rows of `row_indices` into the CPU cache, and starts loading the allocations of their newest records.
+    pub(super) fn prefetch_accounts(&self, row_indices: impl Iterator<Item = u32> + Clone) {
+        row_indices.clone().for_each(|row_index| self.prefetch_row(row_index));
+        row_indices.for_each(|row_index| self.get_newest(row_index).record.prefetch_allocation());
     }
 
     /// Returns each row of `older` that was replaced up to `newer`, once.

@@ -4,6 +4,7 @@
 //! rows of one block to be stored, and never for hashing. The lock of the tree is always taken first.
 
 use parking_lot::{Mutex, RwLock};
+use tilbury_parallel::prefetch_slice;
 use tilbury_types::state::compute_account_path;
 use tilbury_types::{Domain, Hash, MessageList};
 
@@ -67,13 +68,18 @@ impl LeafSource for RowSource<'_> {
 
     fn hash_leaves(&self, keys: &[LeafKey]) -> Vec<Hash> {
         let (Self { rows, version }, leaves) = (self, keys.iter().map(|key| key.get_leaf()));
-        rows.warm_rows(leaves.clone());
+        rows.prefetch_accounts(leaves.clone());
         let mut messages = MessageList::with_capacity(keys.len());
         for leaf in leaves {
             let (address, record) = (&rows.get_newest(leaf).address, rows.get_record(leaf, *version));
             messages.push_message(Domain::AccountLeaf, |bytes| encode_leaf(address, record, bytes));
         }
         messages.compute_hashes()
+    }
+
+    #[inline]
+    fn prefetch_leaf(&self, leaf: u32) {
+        self.rows.prefetch_row(leaf);
     }
 }
 
@@ -106,13 +112,15 @@ impl Shard {
     ///
     /// Versions before `oldest` become unreadable.
     pub(super) fn commit_changes(&self, changes: WorkingShard, oldest: ShardVersion) -> (ShardVersion, Hash) {
+        prefetch_slice(&changes.accounts);
+        prefetch_slice(&changes.prefixes);
         let iterate_modified = || changes.accounts.iter().filter(|working| working.is_modified);
         let new_count = iterate_modified().filter(|working| working.row_index == NEW_ROW).count();
         self.reserve_rows(changes.shard_index, new_count);
 
         let (mut tree, mut rows) = (self.tree.lock(), self.rows.write());
         rows.release_before(oldest.rows);
-        warm_cache(iterate_modified().map(|working| rows.load_row(working.row_index)));
+        iterate_modified().for_each(|working| rows.prefetch_row(working.row_index));
         let mut keys = Vec::with_capacity(changes.accounts.len());
         for (working, prefix) in changes.accounts.into_iter().zip(changes.prefixes).filter(|it| it.0.is_modified) {
             let key = prefix.to_leaf_key(working.row_index);
@@ -173,7 +181,7 @@ impl Shard {
         let mut accounts = Vec::with_capacity(row_indices.len());
         for group in row_indices.chunks(ROW_GROUP_LENGTH) {
             let rows = self.rows.read();
-            rows.warm_rows(group.iter().copied());
+            rows.prefetch_accounts(group.iter().copied());
             accounts.extend(group.iter().map(|row_index| rows.read_account(*row_index, version)));
         }
         accounts

@@ -3,17 +3,22 @@
 //! 1. Follow the paths of the affected leaves down to their buckets, one depth at a time, so that cache misses overlap.
 //! 2. Hash all leaves of those buckets together, and rebuild each bucket. One that is too long becomes a node.
 //! 3. Hash the subtrees of one depth together, from the deepest upwards.
+//!
+//! Below the first depth with many affected subtrees, the steps run for one group of those at a time. So a node is still in
+//! the cache and in the TLB when it is hashed.
 
 use std::ops::Range;
 
+use tilbury_parallel::prefetch_value;
 use tilbury_types::{Domain, Hash, hash_pairs};
 
 use super::hash_tree::{Child, HashTree, LOGGED_DEPTH, LeafLink, MAX_BUCKET_LENGTH, Slot, TreeVersion};
 use super::path::{LeafKey, SHARD_DEPTH, count_left_keys, sort_keys};
-use crate::parallel::warm_cache;
 
 /// Marks a slot of [`TreeUpdate::inner_pairs`].
 const INNER_FLAG: Slot = 1 << 31;
+/// Number of subtrees of one depth that are updated together. With 100 million accounts, they touch about 1,000 pages.
+const GROUP_LENGTH: usize = if cfg!(test) { 2 } else { 48 };
 
 /// The content of a tree's leaves.
 pub(super) trait LeafSource {
@@ -24,6 +29,9 @@ pub(super) trait LeafSource {
     fn hash_leaves(&self, keys: &[LeafKey]) -> Vec<Hash> {
         keys.iter().map(|key| self.hash_leaf(key.get_leaf())).collect()
     }
+
+    /// Starts loading the content of `leaf` into the cache.
+    fn prefetch_leaf(&self, _leaf: u32) {}
 }
 
 impl HashTree {
@@ -55,6 +63,7 @@ impl HashTree {
 }
 
 /// The subtree in `slot`, with a range of a list of keys.
+#[derive(Clone)]
 struct Subtree {
     slot: Slot,
     child: Child,
@@ -83,15 +92,91 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
         Self { tree, source, base, is_revert, max_bucket_length, inner_pairs: Vec::new(), stale_subtrees: Vec::new() }
     }
 
-    fn apply_changes(mut self, changed_keys: &[LeafKey]) -> Hash {
-        let mut buckets = self.find_buckets(changed_keys);
-        let mut keys = Vec::with_capacity(MAX_BUCKET_LENGTH * buckets.len() + changed_keys.len());
+    fn apply_changes(mut self, keys: &[LeafKey]) -> Hash {
+        let get_top = || Subtree { slot: 0, child: self.tree.get_child(0), depth: SHARD_DEPTH, keys: 0..keys.len() };
+        let mut subtrees = Vec::from_iter((!keys.is_empty()).then(get_top));
+        let top_buckets = self.find_buckets(keys, &mut subtrees, 2 * GROUP_LENGTH);
+        for group in subtrees.chunks(GROUP_LENGTH) {
+            let buckets = self.find_buckets(keys, &mut group.to_vec(), usize::MAX);
+            self.rebuild_buckets(keys, buckets);
+            self.hash_stale_subtrees(group[0].depth);
+        }
+        self.rebuild_buckets(keys, top_buckets);
+        self.hash_stale_subtrees(SHARD_DEPTH);
+        self.tree.pairs.get(0).map_or(Hash::ZERO, |pair| pair.0[0])
+    }
+
+    /// Follows `keys` down from `subtrees`, which have one depth, marks the nodes on the way as stale, and returns the
+    /// buckets that it reaches. It stops at a depth with over `max_count` subtrees, which it leaves in `subtrees`.
+    fn find_buckets(&mut self, keys: &[LeafKey], subtrees: &mut Vec<Subtree>, max_count: usize) -> Vec<Subtree> {
+        let [mut buckets, mut halves] = [(); 2].map(|()| Vec::with_capacity(keys.len().min(4 * GROUP_LENGTH)));
+        subtrees.iter().for_each(|subtree| self.prefetch_child(subtree.child));
+        while (1..=max_count).contains(&subtrees.len()) {
+            let depth = subtrees[0].depth;
+            let mut stale_nodes = std::mem::take(self.get_stale_subtrees(depth));
+            stale_nodes.reserve(subtrees.len());
+            for subtree in subtrees.drain(..) {
+                let Some(node) = subtree.child.find_node(self.base.node_count) else {
+                    buckets.push(subtree);
+                    continue;
+                };
+                let Subtree { slot, keys: Range { start, end }, .. } = subtree;
+                if depth < LOGGED_DEPTH && !self.is_revert {
+                    self.tree.log_pair(node);
+                }
+                let link = &mut self.tree.nodes[node as usize];
+                link.update_number = self.tree.update_number;
+                let children = link.children;
+                stale_nodes.push([2 * node, slot]);
+                let middle = start + count_left_keys(&keys[start..end], depth, |leaf| self.source.compute_path(leaf));
+                let mut push_half = |is_right: bool, keys| {
+                    let child = children[usize::from(is_right)];
+                    halves.push(Subtree { slot: 2 * node + u32::from(is_right), child, depth: depth + 1, keys });
+                    self.prefetch_child(child);
+                };
+                // Most nodes have one affected half. Its side is unpredictable, so no branch depends on it.
+                if (middle == start) | (middle == end) {
+                    push_half(middle == start, start..end);
+                } else {
+                    push_half(false, start..middle);
+                    push_half(true, middle..end);
+                }
+            }
+            *self.get_stale_subtrees(depth) = stale_nodes;
+            std::mem::swap(subtrees, &mut halves);
+        }
+        buckets
+    }
+
+    #[inline(always)]
+    fn prefetch_child(&self, child: Child) {
+        if let Some(node) = child.find_node(self.base.node_count) {
+            prefetch_value(&self.tree.nodes[node as usize]);
+            prefetch_value(&self.tree.pairs[node as usize]);
+        } else if let Some(leaf) = child.find_first_leaf() {
+            prefetch_value(&self.tree.leaves[leaf as usize]);
+            self.source.prefetch_leaf(leaf);
+        }
+    }
+
+    #[inline]
+    fn get_stale_subtrees(&mut self, depth: usize) -> &mut Vec<[Slot; 2]> {
+        if self.stale_subtrees.len() <= depth - SHARD_DEPTH {
+            self.stale_subtrees.resize_with(depth - SHARD_DEPTH + 1, Vec::new);
+        }
+        &mut self.stale_subtrees[depth - SHARD_DEPTH]
+    }
+
+    /// Hashes the leaves that `buckets` have after the change of `changed_keys`, and marks the subtrees above them as stale.
+    fn rebuild_buckets(&mut self, changed_keys: &[LeafKey], mut buckets: Vec<Subtree>) {
+        let mut keys = Vec::with_capacity(MAX_BUCKET_LENGTH * buckets.len());
         for bucket in &mut buckets {
             let start = keys.len();
             self.collect_bucket(bucket.child, &changed_keys[bucket.keys.clone()], &mut keys);
             bucket.keys = start..keys.len();
         }
         let hashes = self.source.hash_leaves(&keys);
+        self.inner_pairs.clear();
         self.inner_pairs.reserve(keys.len() * 5 / 4);
         for Subtree { slot, child, depth, keys: range } in buckets {
             match &keys[range.clone()] {
@@ -99,67 +184,12 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
                 keys => self.build_subtree(slot, depth, keys, &hashes[range]),
             }
         }
-        self.hash_stale_subtrees();
-        self.tree.pairs.get(0).map_or(Hash::ZERO, |pair| pair.0[0])
-    }
-
-    /// Marks the nodes above `keys` as stale, and returns the buckets below them.
-    fn find_buckets(&mut self, keys: &[LeafKey]) -> Vec<Subtree> {
-        let [mut buckets, mut subtrees, mut halves] = [(); 3].map(|()| Vec::with_capacity(keys.len()));
-        if !keys.is_empty() {
-            subtrees.push(Subtree { slot: 0, child: self.tree.get_child(0), depth: SHARD_DEPTH, keys: 0..keys.len() });
-        }
-        while !subtrees.is_empty() {
-            self.warm_children(&subtrees);
-            let mut stale_nodes = Vec::with_capacity(2 * subtrees.len());
-            for subtree in subtrees.drain(..) {
-                let Some(node) = subtree.child.find_node(self.base.node_count) else {
-                    buckets.push(subtree);
-                    continue;
-                };
-                let Subtree { slot, depth, keys: Range { start, end }, .. } = subtree;
-                if depth < LOGGED_DEPTH && !self.is_revert {
-                    self.tree.log_pair(node);
-                }
-                self.tree.nodes[node as usize].update_number = self.tree.update_number;
-                stale_nodes.push([2 * node, slot]);
-                let middle = start + count_left_keys(&keys[start..end], depth, |leaf| self.source.compute_path(leaf));
-                let mut push_half = |slot, keys| {
-                    halves.push(Subtree { slot, child: self.tree.get_child(slot), depth: depth + 1, keys });
-                };
-                // Most nodes have one affected half. Its side is unpredictable, so no branch depends on it.
-                if (middle == start) | (middle == end) {
-                    push_half(2 * node + u32::from(middle == start), start..end);
-                } else {
-                    push_half(2 * node, start..middle);
-                    push_half(2 * node + 1, middle..end);
-                }
-            }
-            self.stale_subtrees.push(stale_nodes);
-            std::mem::swap(&mut subtrees, &mut halves);
-        }
-        if self.max_bucket_length > 1 {
-            let first_leaves = buckets.iter().filter_map(|bucket| bucket.child.find_first_leaf());
-            warm_cache(first_leaves.map(|leaf| self.tree.leaves[leaf as usize].path_bits.into()));
-        }
-        buckets
     }
 
     /// Returns `true` if the bucket `child` consists of `key`, and that is known without a cache miss for the leaf's link.
     #[inline]
     fn is_only_leaf(&self, key: LeafKey, child: Child) -> bool {
         self.max_bucket_length == 1 && child == Child::from_leaf(key.get_leaf())
-    }
-
-    fn warm_children(&self, subtrees: &[Subtree]) {
-        let HashTree { pairs, nodes, .. } = &*self.tree;
-        let locate_node = |subtree: &Subtree| {
-            let node = subtree.child.find_node(self.base.node_count).unwrap_or(0) as usize;
-            (&pairs[node], &nodes[node])
-        };
-        // A shorter loop overlaps more cache misses, so the addresses are computed first.
-        let addresses = Vec::from_iter(subtrees.iter().map(locate_node));
-        warm_cache(addresses.iter().map(|(pair, link)| u64::from(pair.0[0].0[0]) + u64::from(link.update_number)));
     }
 
     /// Appends to `keys` the leaves that the bucket `child` has after the change of `changed_keys`.
@@ -204,10 +234,7 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
             self.inner_pairs.push([Hash::ZERO; 2]);
             INNER_FLAG | (2 * (self.inner_pairs.len() as u32 - 1))
         };
-        if self.stale_subtrees.len() == depth - SHARD_DEPTH {
-            self.stale_subtrees.push(Vec::new());
-        }
-        self.stale_subtrees[depth - SHARD_DEPTH].push([left_slot, slot]);
+        self.get_stale_subtrees(depth).push([left_slot, slot]);
         let middle = count_left_keys(keys, depth, |leaf| self.source.compute_path(leaf));
         self.build_subtree(left_slot, depth + 1, &keys[..middle], &hashes[..middle]);
         self.build_subtree(left_slot + 1, depth + 1, &keys[middle..], &hashes[middle..]);
@@ -220,15 +247,19 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
         pair[slot as usize % 2] = hash;
     }
 
-    fn hash_stale_subtrees(&mut self) {
-        while let Some(subtrees) = self.stale_subtrees.pop() {
+    /// Hashes the stale subtrees from the deepest ones up to `top_depth`.
+    fn hash_stale_subtrees(&mut self, top_depth: usize) {
+        for depth in (top_depth..SHARD_DEPTH + self.stale_subtrees.len()).rev() {
+            let mut subtrees = std::mem::take(self.get_stale_subtrees(depth));
             let inputs = subtrees.iter().map(|[slot, _]| {
                 let index = (slot & !INNER_FLAG) as usize / 2;
                 let is_node = slot & INNER_FLAG == 0;
                 if is_node { &self.tree.pairs[index].0 } else { &self.inner_pairs[index] }
             });
             let hashes = hash_pairs(Domain::AccountNode, inputs);
-            subtrees.iter().zip(hashes).for_each(|([_, slot], hash)| self.store_hash(*slot, hash));
+            subtrees.drain(..).zip(hashes).for_each(|([_, slot], hash)| self.store_hash(slot, hash));
+            // The next group reuses the allocation.
+            *self.get_stale_subtrees(depth) = subtrees;
         }
     }
 }
