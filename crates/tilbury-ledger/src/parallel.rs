@@ -1,6 +1,7 @@
 //! The worker threads for large blocks. A process that executes only small blocks never starts them.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
@@ -14,8 +15,8 @@ const MIN_PARALLEL_WORK_COUNT: usize = 2 * WORK_COUNT_PER_THREAD;
 const MIN_READING_WORK_COUNT: usize = 8192;
 /// Number of accounts or entries from which [`map_reading_tasks`] uses two threads per core.
 const MIN_DOUBLE_READING_WORK_COUNT: usize = 1 << 22;
-/// Number of items whose cache misses [`warm_cache`] should overlap.
-pub(crate) const WARM_GROUP_LENGTH: usize = 64;
+/// Number of items that are prefetched in one loop, so that their cache misses overlap.
+pub(crate) const PREFETCH_GROUP_LENGTH: usize = 64;
 
 /// Number of times that [`sort_by_key`] halves its items for the threads.
 const SORT_SPLIT_COUNT: usize = 5;
@@ -46,6 +47,14 @@ pub(crate) fn sort_by_key<T: Send, K: Ord>(items: &mut [T], get_key: impl Fn(&T)
         parts = halves.into_flattened();
     }
     map_tasks(parts, item_count, |part| part.sort_unstable_by_key(&get_key));
+}
+
+/// Divides `0..part_count`, a power of two, into the ranges of the tasks for `item_count` evenly spread items. A task per
+/// part would cost more than the items of a small job, and a longer task would keep the other threads waiting.
+pub(crate) fn split_range(part_count: usize, item_count: usize) -> impl ExactSizeIterator<Item = Range<usize>> {
+    let task_count = item_count.div_ceil(WORK_COUNT_PER_THREAD).next_power_of_two().min(part_count);
+    let length = part_count / task_count;
+    (0..if item_count > 0 { task_count } else { 0 }).map(move |index| index * length..(index + 1) * length)
 }
 
 /// Runs `tasks` as [`map_tasks`] does. The longest ones should come first.

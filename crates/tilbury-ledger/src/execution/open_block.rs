@@ -14,13 +14,14 @@ use super::receipt_tree::ReceiptTreeBuilder;
 use super::transactions::Executor;
 use super::{CheckedBlock, ExecutedBlock};
 use crate::Receipts;
-use crate::parallel::map_produced_tasks;
+use crate::parallel::{map_produced_tasks, run_tasks};
 use crate::receipts::ReceiptRun;
 use crate::state::accounts::WorkingSet;
+use crate::state::entry_set::{BlockLookups, update_sets};
 use crate::state::{State, StateCache};
 
-/// A part reserves memory for the tree of this many parts of its own size. So the tree is copied to a larger allocation
-/// before the slot, and seldom by the last part, for which a vote waits.
+/// A part reserves memory for the tree and the accounts of this many parts of its own size. So they are copied to larger
+/// allocations before the slot, and seldom by the last part, for which a vote waits.
 const RESERVED_PART_COUNT: usize = 3;
 
 /// A block of which the operations and the first batches are executed.
@@ -96,8 +97,7 @@ impl OpenBlock {
     pub(crate) fn execute_part(&mut self, parent: &State, batches: &[Arc<Batch>]) {
         self.execute_batches(parent, batches, RESERVED_PART_COUNT);
         // The lookups of the next part find this part's entries only through the indices.
-        self.executor.replay.finish_part();
-        self.executor.keys.finish_part();
+        update_sets(self.executor.replay.iterate_sets().chain([self.executor.keys.get_set_mut()]));
     }
 
     /// Executes those of `batches` that are not executed yet, and reserves memory for `part_count` such parts.
@@ -108,17 +108,23 @@ impl OpenBlock {
         let (runs, (replay_lookups, key_lookups)): (Vec<_>, (Vec<_>, Vec<_>)) = prepared.into_iter().unzip();
         let groups: Vec<_> =
             runs.iter().flat_map(|run| std::iter::once(&run.parties).chain(&run.compound_parties)).collect();
-        // The controls of `parent` suffice, because an earlier part has loaded and marked each account that it restricted.
-        executor.accounts.load_groups(&groups, |address, prefix| parent.governance.has_controls(address, prefix));
-        executor.replay.start_part(replay_lookups);
-        executor.keys.start_part(key_lookups);
+        let (replay_lookups, key_lookups) = (BlockLookups::new(replay_lookups), BlockLookups::new(key_lookups));
         let weight: usize = batches[first_index..].iter().map(|batch| batch.get_weight()).sum();
+        // The controls of `parent` suffice, because an earlier part has loaded and marked each account that it restricted.
+        let has_controls = |address: &_, prefix| parent.governance.has_controls(address, prefix);
+        let tasks = [
+            executor.accounts.list_loading_tasks(&groups, part_count, has_controls),
+            executor.keys.list_lookup_tasks(&key_lookups),
+            executor.replay.list_lookup_tasks(&replay_lookups),
+        ];
+        run_tasks(tasks.into_iter().flatten(), weight);
+        executor.replay.lookups = replay_lookups;
+        executor.keys.lookups = key_lookups;
         executor.batches.extend_from_slice(&batches[first_index..]);
-        let indices = executor.list_run_indices(&runs);
         self.receipt_tree.expect_leaves(part_count * weight);
         // The worker threads hash the receipts of a run and free its memory while this thread executes the next ones.
-        let executed_runs = runs.into_iter().zip(indices).map(|(run, indices)| {
-            executor.execute_run(&run, indices);
+        let executed_runs = runs.into_iter().enumerate().map(|(run_index, run)| {
+            executor.execute_run(run_index, &run);
             (run, std::mem::take(&mut executor.receipts))
         });
         let receipt_runs = map_produced_tasks(executed_runs.enumerate(), weight, |(index, (_, receipts))| {

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use tilbury_parallel::prefetch_value;
 
-use crate::parallel::WARM_GROUP_LENGTH;
+use crate::parallel::PREFETCH_GROUP_LENGTH;
 
 /// The secret keys of all tables. They affect the layout of a table, and no result.
 static HASH_KEYS: LazyLock<[u64; 2]> = LazyLock::new(|| [0u8, 1].map(|index| RandomState::new().hash_one(index)));
@@ -42,7 +42,7 @@ impl IndexTable {
     pub(crate) fn new(capacity: usize, hashes: &[u64]) -> Self {
         let slots = (0..=capacity * 3 / 2).map(|_| AtomicU32::new(0)).collect();
         let table = Self { slots, index_mask: ((capacity + 1).next_power_of_two() - 1) as u32 };
-        for (first_index, group) in (0..).step_by(WARM_GROUP_LENGTH).zip(hashes.chunks(WARM_GROUP_LENGTH)) {
+        for (first_index, group) in (0..).step_by(PREFETCH_GROUP_LENGTH).zip(hashes.chunks(PREFETCH_GROUP_LENGTH)) {
             group.iter().for_each(|hash| table.prefetch_slots(*hash));
             (first_index..).zip(group).for_each(|(index, hash)| table.push_index(index, *hash));
         }
@@ -72,15 +72,35 @@ impl IndexTable {
     /// Returns the first index with `hash` for which `is_match` holds.
     #[inline]
     pub(crate) fn find_index(&self, hash: u64, is_match: impl Fn(u32) -> bool) -> Option<u32> {
+        self.search_slots(hash, is_match).ok()
+    }
+
+    /// As [`Self::find_index`], but without a match it returns the position of the first empty slot.
+    #[inline]
+    fn search_slots(&self, hash: u64, is_match: impl Fn(u32) -> bool) -> Result<u32, usize> {
         let mut position = self.get_first_position(hash);
         loop {
-            let slot = self.slots.get(position)?.load(Relaxed);
-            let index = (slot & self.index_mask).checked_sub(1)?;
+            let slot = self.slots.get(position).ok_or(position)?.load(Relaxed);
+            let index = (slot & self.index_mask).checked_sub(1).ok_or(position)?;
             if (slot ^ hash as u32) & !self.index_mask == 0 && is_match(index) {
-                return Some(index);
+                return Ok(index);
             }
             position = self.get_next_position(position);
         }
+    }
+
+    /// As [`Self::find_index`], but without a match it calls [`Self::push_index`] with `new_index`, and returns that.
+    #[inline]
+    pub(crate) fn find_or_push_index(&self, hash: u64, is_match: impl Fn(u32) -> bool, new_index: u32) -> u32 {
+        self.search_slots(hash, is_match).unwrap_or_else(|position| {
+            self.slots[position].store(self.build_slot(new_index, hash), Relaxed);
+            new_index
+        })
+    }
+
+    #[inline]
+    fn build_slot(&self, index: u32, hash: u64) -> u32 {
+        hash as u32 & !self.index_mask | (index + 1)
     }
 
     /// Iterates over the indices for which [`Self::find_index`] would call `is_match`.
@@ -95,12 +115,12 @@ impl IndexTable {
     /// Adds `index`, which is the number of indices in the table and is below its capacity.
     #[inline]
     pub(crate) fn push_index(&self, index: u32, hash: u64) {
-        self.replace_slot(hash, 0, hash as u32 & !self.index_mask | (index + 1));
+        self.replace_slot(hash, 0, self.build_slot(index, hash));
     }
 
     /// Removes `index`, which is the highest one in the table.
     pub(crate) fn pop_index(&self, index: u32, hash: u64) {
-        self.replace_slot(hash, hash as u32 & !self.index_mask | (index + 1), 0);
+        self.replace_slot(hash, self.build_slot(index, hash), 0);
     }
 
     #[inline]

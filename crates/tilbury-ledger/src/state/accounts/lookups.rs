@@ -7,7 +7,7 @@ use super::path::{PathPrefix, compute_path_prefixes};
 use super::rows::Rows;
 use super::version::AccountsVersion;
 use crate::account::Account;
-use crate::parallel::WARM_GROUP_LENGTH;
+use crate::parallel::PREFETCH_GROUP_LENGTH;
 
 /// The result of a search in a shard's index, which has compared no address.
 pub(super) struct Lookup<'a> {
@@ -40,8 +40,8 @@ impl AccountsVersion {
         lock_rows: impl Fn(&'a RwLock<Rows>) -> Option<RwLockReadGuard<'a, Rows>>,
         mut visit_group: impl FnMut(&[Lookup<'a>]),
     ) {
-        let mut lookups = Vec::with_capacity(WARM_GROUP_LENGTH);
-        for group in prefixes.chunks(WARM_GROUP_LENGTH) {
+        let mut lookups = Vec::with_capacity(PREFETCH_GROUP_LENGTH);
+        for group in prefixes.chunks(PREFETCH_GROUP_LENGTH) {
             // A lock is an atomic operation, which would keep the cache misses around it from overlapping.
             lookups.extend(group.iter().map(|&prefix| {
                 let rows = lock_rows(&self.store[prefix.get_shard_index()].rows);

@@ -19,21 +19,33 @@ const CHUNK_LENGTH: u32 = 1024;
 
 type Page = Arc<[[AtomicU64; 2]]>;
 
+/// The hash of the first entries of a list, with the state that continues it.
 #[derive(Clone, Debug)]
-pub(crate) struct EntryList {
-    pages: Vec<Page>,
-    length: u32,
-    /// The number of entries that `hasher` and `hash` cover.
-    hashed_length: u32,
+pub(super) struct RunningHash {
+    entry_count: u32,
     hasher: Hasher,
     hash: Hash,
 }
 
-impl Default for EntryList {
+impl Default for RunningHash {
     fn default() -> Self {
-        let hasher = Hasher::new(Domain::ReplayBucket);
-        Self { pages: Vec::new(), length: 0, hashed_length: 0, hasher, hash: Hash::ZERO }
+        Self { entry_count: 0, hasher: Hasher::new(Domain::ReplayBucket), hash: Hash::ZERO }
     }
+}
+
+impl RunningHash {
+    fn append_entries(&mut self, entries: &[[u8; 16]]) {
+        self.hasher.update(entries.as_flattened());
+        self.entry_count += entries.len() as u32;
+        self.hash = self.hasher.clone().finalize();
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct EntryList {
+    pages: Vec<Page>,
+    length: u32,
+    running_hash: RunningHash,
 }
 
 impl EntryList {
@@ -45,15 +57,15 @@ impl EntryList {
             reader.read_exact(chunk.as_flattened_mut())?;
             list.append_encoded(chunk);
         }
-        list.hash = list.hasher.clone().finalize();
+        // An empty list has a hash too.
+        list.running_hash.append_entries(&[]);
         Ok(list)
     }
 
     /// Appends and hashes `entries`. The list has no unhashed entry.
     pub(crate) fn append_encoded(&mut self, entries: &[[u8; 16]]) {
-        self.hasher.update(entries.as_flattened());
         entries.iter().for_each(|bytes| self.push_entry(Entry::from_bytes(bytes)));
-        (self.hashed_length, self.hash) = (self.length, self.hasher.clone().finalize());
+        self.running_hash.append_entries(entries);
     }
 
     #[inline]
@@ -61,9 +73,9 @@ impl EntryList {
         self.length
     }
 
-    /// Returns the hash of the entries up to the last [`Self::update_hash`].
+    /// Returns the hash of the entries up to the last [`super::update_sets`].
     pub(crate) fn get_hash(&self) -> Hash {
-        self.hash
+        self.running_hash.hash
     }
 
     #[inline]
@@ -76,10 +88,13 @@ impl EntryList {
         Entry::load_words(self.locate_entry(index))
     }
 
-    /// Iterates over the entries at `indices`, which exist and start at a multiple of [`PAGE_LENGTH`].
+    /// Iterates over the entries at `indices`, which exist.
     pub(super) fn iterate_entries(&self, indices: Range<u32>) -> impl Iterator<Item = (u32, Entry)> {
-        indices.clone().step_by(PAGE_LENGTH).flat_map(move |start| {
-            (start..indices.end).zip(self.pages[start as usize / PAGE_LENGTH].iter().map(Entry::load_words))
+        let page_indices = indices.start as usize / PAGE_LENGTH..(indices.end as usize).div_ceil(PAGE_LENGTH);
+        page_indices.flat_map(move |page_index| {
+            let start = indices.start.max((page_index * PAGE_LENGTH) as u32);
+            let entries = &self.pages[page_index][start as usize % PAGE_LENGTH..];
+            (start..indices.end).zip(entries.iter().map(Entry::load_words))
         })
     }
 
@@ -119,7 +134,10 @@ impl EntryList {
     /// Iterates over the encoded entries from `first_index` on, in chunks.
     pub(crate) fn encode_chunks(&self, first_index: u32) -> impl Iterator<Item = Vec<[u8; 16]>> {
         (first_index..self.length).step_by(CHUNK_LENGTH as usize).map(|start| {
-            (start..self.length).take(CHUNK_LENGTH as usize).map(|index| self.get_entry(index).to_bytes()).collect()
+            let indices = start..self.length.min(start.saturating_add(CHUNK_LENGTH));
+            let mut chunk = Vec::with_capacity(indices.len());
+            self.iterate_entries(indices).for_each(|(_, entry)| chunk.push(entry.to_bytes()));
+            chunk
         })
     }
 
@@ -128,14 +146,20 @@ impl EntryList {
     }
 
     pub(crate) fn count_unhashed_entries(&self) -> usize {
-        (self.length - self.hashed_length) as usize
+        (self.length - self.running_hash.entry_count) as usize
     }
 
-    pub(super) fn update_hash(&mut self) {
-        if self.count_unhashed_entries() > 0 {
-            let mut hasher = self.hasher.clone();
-            self.encode_chunks(self.hashed_length).for_each(|chunk| hasher.update(chunk.as_flattened()));
-            (self.hashed_length, self.hash, self.hasher) = (self.length, hasher.clone().finalize(), hasher);
-        }
+    pub(super) fn get_running_hash(&self) -> &RunningHash {
+        &self.running_hash
+    }
+
+    /// Makes `running_hash`, a copy of this list's, cover all entries. Other threads can read the list meanwhile.
+    pub(super) fn extend_hash(&self, running_hash: &mut RunningHash) {
+        self.encode_chunks(running_hash.entry_count).for_each(|chunk| running_hash.append_entries(&chunk));
+    }
+
+    /// Stores the result of [`Self::extend_hash`].
+    pub(super) fn set_hash(&mut self, running_hash: RunningHash) {
+        self.running_hash = running_hash;
     }
 }
