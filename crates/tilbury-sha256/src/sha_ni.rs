@@ -12,8 +12,8 @@ use crate::{BLOCK_SIZE, Block, Digest, count_blocks};
 
 /// Number of interleaved messages. The states and the message schedules of two fit in the 16 registers.
 const MESSAGE_LANE_COUNT: usize = 2;
-/// Number of nodes whose first blocks are compressed together with the second blocks of as many earlier ones.
-const NODE_LANE_COUNT: usize = 3;
+/// Number of interleaved nodes. Their second blocks need no registers for a schedule.
+const NODE_LANE_COUNT: usize = 4;
 
 /// The words `a` to `h` (FIPS 180-4, section 5.3.3).
 const INITIAL_STATE: [u32; 8] =
@@ -154,7 +154,8 @@ macro_rules! for_each_step {
     ($step:ident, $body:block, $($value:literal)*) => { $({ const $step: usize = $value; $body })* };
 }
 
-#[inline]
+/// Inlined into its caller's loop, it would keep a state on the stack, which doubles its time.
+#[inline(never)]
 #[target_feature(enable = "sha,sse4.1")]
 fn compress_blocks(states: &mut [State; MESSAGE_LANE_COUNT], blocks: [&Block; MESSAGE_LANE_COUNT]) {
     let mut schedules = [[load_words([0; 4]); 4]; MESSAGE_LANE_COUNT];
@@ -202,76 +203,39 @@ pub(crate) fn hash_padded_messages(mut blocks: &[Block], lengths: &[u32], digest
     }
 }
 
-/// Nodes whose first blocks are compressed.
-#[derive(Clone, Copy)]
-struct StartedNodes {
-    states: [State; NODE_LANE_COUNT],
-    second_schedules: [&'static Schedule; NODE_LANE_COUNT],
-}
-
-/// If `STARTS`, compresses the first blocks of `nodes` into `started`. If `FINISHES`, it meanwhile compresses the second
-/// blocks of the nodes that `started` had, which need no registers for their schedules, and writes their `digests`.
-#[inline]
+/// See [`crate::ShaExtensions::hash_nodes`].
 #[target_feature(enable = "sha,sse4.1")]
-fn advance_nodes<const STARTS: bool, const FINISHES: bool>(
-    started: &mut StartedNodes,
-    prefix: u8,
-    nodes: &[[&Digest; 2]],
-    digests: &mut [Digest],
-) {
-    let earlier = *started;
-    let mut schedules = [[load_words([0; 4]); 4]; NODE_LANE_COUNT];
-    if STARTS {
-        let all_schedules = &**NODE_SCHEDULES;
-        for (lane, schedule) in schedules.iter_mut().enumerate() {
+pub(crate) fn hash_nodes(prefix: u8, nodes: &[[&Digest; 2]], digests: &mut [Digest]) {
+    let all_schedules = &**NODE_SCHEDULES;
+    for (group, group_digests) in nodes.chunks(NODE_LANE_COUNT).zip(digests.chunks_mut(NODE_LANE_COUNT)) {
+        let mut schedules = [[load_words([0; 4]); 4]; NODE_LANE_COUNT];
+        let mut second_schedules = [&all_schedules[0]; NODE_LANE_COUNT];
+        for lane in 0..NODE_LANE_COUNT {
             // The lanes after the last node repeat it.
-            let halves = nodes[lane.min(nodes.len() - 1)];
-            started.second_schedules[lane] = &all_schedules[usize::from(halves[1][size_of::<Digest>() - 1])];
+            let halves = group[lane.min(group.len() - 1)];
+            second_schedules[lane] = &all_schedules[usize::from(halves[1][size_of::<Digest>() - 1])];
             // The prefix shifts the hashes by one byte.
             let mut previous_bytes = _mm_set1_epi8(prefix.cast_signed());
-            for (index, words) in schedule.iter_mut().enumerate() {
+            for (index, words) in schedules[lane].iter_mut().enumerate() {
                 let bytes = load_bytes(&halves[index / 2].as_chunks().0[index % 2]);
                 *words = decode_words(_mm_alignr_epi8::<15>(bytes, previous_bytes));
                 previous_bytes = bytes;
             }
         }
-    }
-    let mut first_states = [State::new(); NODE_LANE_COUNT];
-    let mut second_states = earlier.states;
-    for_each_step!(STEP, {
-        if STARTS {
-            run_step::<STEP, NODE_LANE_COUNT>(&mut first_states, &mut schedules);
-        }
-        if FINISHES {
-            for (state, schedule) in second_states.iter_mut().zip(earlier.second_schedules) {
-                state.run_rounds(load_words(schedule.0[STEP]));
+        let mut states = [State::new(); NODE_LANE_COUNT];
+        for_each_step!(STEP, { run_step::<STEP, NODE_LANE_COUNT>(&mut states, &mut schedules) });
+        states.iter_mut().for_each(|state| state.add_state(State::new()));
+        let mut working_states = states;
+        for step in 0..ROUND_CONSTANTS.len() {
+            for (state, schedule) in working_states.iter_mut().zip(second_schedules) {
+                state.run_rounds(load_words(schedule.0[step]));
             }
         }
-    });
-    let mut finished_digests = [[0; _]; NODE_LANE_COUNT];
-    for lane in 0..NODE_LANE_COUNT {
-        first_states[lane].add_state(State::new());
-        second_states[lane].add_state(earlier.states[lane]);
-        second_states[lane].write_digest(&mut finished_digests[lane]);
-    }
-    started.states = first_states;
-    match digests.first_chunk_mut() {
-        Some(digests) => *digests = finished_digests,
-        None => digests.copy_from_slice(&finished_digests[..digests.len()]),
-    }
-}
-
-/// See [`crate::ShaExtensions::hash_nodes`].
-#[target_feature(enable = "sha,sse4.1")]
-pub(crate) fn hash_nodes(prefix: u8, nodes: &[[&Digest; 2]], digests: &mut [Digest]) {
-    let mut node_groups = nodes.chunks(NODE_LANE_COUNT);
-    let Some(first_group) = node_groups.next() else { return };
-    let mut started = StartedNodes { states: [State::new(); _], second_schedules: [&NODE_SCHEDULES[0]; _] };
-    advance_nodes::<true, false>(&mut started, prefix, first_group, &mut []);
-    for group_digests in digests.chunks_mut(NODE_LANE_COUNT) {
-        match node_groups.next() {
-            Some(group) => advance_nodes::<true, true>(&mut started, prefix, group, group_digests),
-            None => advance_nodes::<false, true>(&mut started, prefix, &[], group_digests),
+        for lane in 0..NODE_LANE_COUNT {
+            states[lane].add_state(working_states[lane]);
+            if let Some(digest) = group_digests.get_mut(lane) {
+                states[lane].write_digest(digest);
+            }
         }
     }
 }
