@@ -6,4 +6,4 @@ mod pool;
 mod prefetch;
 
 pub use pool::{Helpers, ThreadPool};
-pub use prefetch::{prefetch_slice, prefetch_value};
+pub use prefetch::{PrefetchList, prefetch_slice, prefetch_value, prefetch_values};

@@ -1,6 +1,8 @@
 //! Starts loading memory into the CPU cache, without waiting for it.
 
 const CACHE_LINE_SIZE: usize = 64;
+/// Number of addresses that a [`PrefetchList`] collects.
+const LIST_LENGTH: usize = 128;
 
 /// Starts loading the cache line in which `value` begins.
 #[inline(always)]
@@ -17,6 +19,54 @@ pub fn prefetch_slice<T>(items: &[T]) {
         prefetch_address(line);
         line = line.wrapping_add(CACHE_LINE_SIZE);
     }
+}
+
+/// Collects values on different pages, and prefetches them in one short loop when it is full or dropped.
+///
+/// A prefetch that misses the TLB stays in the CPU's instruction window until the page walk ends, which takes about
+/// 170 ns in a virtual machine. So the walks overlap only if few instructions are between the prefetches.
+pub struct PrefetchList {
+    addresses: [*const u8; LIST_LENGTH],
+    length: usize,
+}
+
+impl Default for PrefetchList {
+    #[inline]
+    fn default() -> Self {
+        Self { addresses: [std::ptr::null(); _], length: 0 }
+    }
+}
+
+impl PrefetchList {
+    /// Adds the cache line in which `value` begins. The value may change or move meanwhile.
+    #[inline(always)]
+    pub fn push_value<T: ?Sized>(&mut self, value: &T) {
+        if self.length >= LIST_LENGTH {
+            self.prefetch_values();
+        }
+        self.addresses[self.length] = std::ptr::from_ref(value).cast();
+        self.length += 1;
+    }
+
+    /// Starts loading the values, and empties the list.
+    #[inline]
+    pub fn prefetch_values(&mut self) {
+        self.addresses[..std::mem::take(&mut self.length)].iter().copied().for_each(prefetch_address);
+    }
+}
+
+impl Drop for PrefetchList {
+    #[inline]
+    fn drop(&mut self) {
+        self.prefetch_values();
+    }
+}
+
+/// Starts loading `values` through a [`PrefetchList`].
+#[inline]
+pub fn prefetch_values<'a, T: ?Sized + 'a>(values: impl Iterator<Item = &'a T>) {
+    let mut list = PrefetchList::default();
+    values.for_each(|value| list.push_value(value));
 }
 
 #[inline(always)]

@@ -222,8 +222,10 @@ impl Account {
 
     /// Converts the record to its general form.
     fn expand_record(&mut self) -> &mut EncodedRecord {
-        if matches!(self.record, Record::Compact(_)) {
-            self.record = Record::Encoded(EncodedRecord::from_bytes(&encode(&self.record)));
+        if let Record::Compact(compact) = &self.record {
+            let mut buffer = [0; MAX_COMPACT_SIZE];
+            let size = compact.encode_into(&mut buffer);
+            self.record = Record::Encoded(EncodedRecord::from_bytes(&buffer[..size]));
         }
         let Record::Encoded(record) = &mut self.record else { unreachable!("the record was converted above") };
         record

@@ -1,14 +1,14 @@
 //! A hash table of the indices `0..length` of an append-only list, with a fixed capacity and linear probing.
 //!
 //! One thread can append and remove the newest indices while others look up older ones: no probe sequence of an older
-//! index passes the slot of a newer one. A lookup is one cache miss, which [`IndexTable::prefetch_slots`] can start early.
+//! index passes the slot of a newer one. A lookup is one cache miss, which [`IndexTable::locate_slots`] can start early.
 
 use std::hash::{BuildHasher, RandomState};
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tilbury_parallel::prefetch_value;
+use tilbury_parallel::{PrefetchList, prefetch_values};
 
 use crate::parallel::PREFETCH_GROUP_LENGTH;
 
@@ -43,7 +43,7 @@ impl IndexTable {
         let slots = (0..=capacity * 3 / 2).map(|_| AtomicU32::new(0)).collect();
         let table = Self { slots, index_mask: ((capacity + 1).next_power_of_two() - 1) as u32 };
         for (first_index, group) in (0..).step_by(PREFETCH_GROUP_LENGTH).zip(hashes.chunks(PREFETCH_GROUP_LENGTH)) {
-            group.iter().for_each(|hash| table.prefetch_slots(*hash));
+            table.prefetch_slots(group.iter().copied());
             (first_index..).zip(group).for_each(|(index, hash)| table.push_index(index, *hash));
         }
         table
@@ -59,14 +59,20 @@ impl IndexTable {
         if position + 1 == self.slots.len() { 0 } else { position + 1 }
     }
 
-    /// Starts loading the first slot of `hash` and a later one, which together span the usual sequence of
+    /// Adds the first slot of `hash` and a later one to `prefetches`. Together they span the usual sequence of
     /// [`Self::iterate_candidates`].
     #[inline]
-    pub(crate) fn prefetch_slots(&self, hash: u64) {
+    pub(crate) fn locate_slots(&self, hash: u64, prefetches: &mut PrefetchList) {
         const USUAL_PROBE_COUNT: usize = 7;
         let position = self.get_first_position(hash);
-        self.slots.get(position).into_iter().for_each(prefetch_value);
-        self.slots.get(position + USUAL_PROBE_COUNT).into_iter().for_each(prefetch_value);
+        let slots = [position, position + USUAL_PROBE_COUNT].into_iter().filter_map(|it| self.slots.get(it));
+        slots.for_each(|slot| prefetches.push_value(slot));
+    }
+
+    /// Starts loading the first slot of each of `hashes`.
+    #[inline]
+    pub(crate) fn prefetch_slots(&self, hashes: impl Iterator<Item = u64>) {
+        prefetch_values(hashes.filter_map(|hash| self.slots.get(self.get_first_position(hash))));
     }
 
     /// Returns the first index with `hash` for which `is_match` holds.

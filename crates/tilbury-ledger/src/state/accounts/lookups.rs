@@ -1,6 +1,7 @@
 //! Finds the rows of many accounts from any thread, so that their cache misses overlap.
 
 use parking_lot::{RwLock, RwLockReadGuard};
+use tilbury_parallel::PrefetchList;
 use tilbury_types::Address;
 
 use super::path::{PathPrefix, compute_path_prefixes};
@@ -41,6 +42,7 @@ impl AccountsVersion {
         mut visit_group: impl FnMut(&[Lookup<'a>]),
     ) {
         let mut lookups = Vec::with_capacity(PREFETCH_GROUP_LENGTH);
+        let mut prefetches = PrefetchList::default();
         for group in prefixes.chunks(PREFETCH_GROUP_LENGTH) {
             // A lock is an atomic operation, which would keep the cache misses around it from overlapping.
             lookups.extend(group.iter().map(|&prefix| {
@@ -48,15 +50,17 @@ impl AccountsVersion {
                 Lookup { prefix, rows, row_index: None, is_ambiguous: false }
             }));
             for lookup in &lookups {
-                lookup.rows.iter().for_each(|rows| rows.prefetch_slots(lookup.prefix));
+                lookup.rows.iter().for_each(|rows| rows.locate_slots(lookup.prefix, &mut prefetches));
             }
+            prefetches.prefetch_values();
             for lookup in &mut lookups {
                 let Some(rows) = &lookup.rows else { continue };
                 let mut row_indices = rows.iterate_candidate_rows(lookup.prefix, self.get_row_count(lookup.prefix));
                 lookup.row_index = row_indices.next();
                 lookup.is_ambiguous = lookup.row_index.is_some() && row_indices.next().is_some();
-                lookup.row_index.into_iter().for_each(|row_index| rows.prefetch_row(row_index));
+                lookup.row_index.into_iter().for_each(|row_index| prefetches.push_value(rows.get_newest(row_index)));
             }
+            prefetches.prefetch_values();
             visit_group(&lookups);
             lookups.clear();
         }

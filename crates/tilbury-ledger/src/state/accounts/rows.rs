@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tilbury_parallel::prefetch_value;
+use tilbury_parallel::{PrefetchList, prefetch_values};
 use tilbury_types::Address;
 
 use super::capacity::drop_oldest;
@@ -61,10 +61,10 @@ impl Rows {
         }
     }
 
-    /// Starts loading the first memory that finding `prefix` needs.
+    /// Adds the first memory that finding `prefix` needs to `prefetches`.
     #[inline]
-    pub(super) fn prefetch_slots(&self, prefix: PathPrefix) {
-        self.row_indices.prefetch_slots(prefix.compute_table_hash());
+    pub(super) fn locate_slots(&self, prefix: PathPrefix, prefetches: &mut PrefetchList) {
+        self.row_indices.locate_slots(prefix.compute_table_hash(), prefetches);
     }
 
     /// Returns the row that most likely has `prefix`, without reading it.
@@ -79,10 +79,10 @@ impl Rows {
         self.row_indices.iterate_candidates(prefix.compute_table_hash()).filter(move |index| *index < row_count)
     }
 
-    /// Starts loading the row `row_index` if there is one.
+    /// Starts loading those rows of `row_indices` that exist.
     #[inline]
-    pub(super) fn prefetch_row(&self, row_index: u32) {
-        self.rows.get(row_index as usize).into_iter().for_each(prefetch_value);
+    pub(super) fn prefetch_rows(&self, row_indices: impl Iterator<Item = u32>) {
+        prefetch_values(row_indices.filter_map(|row_index| self.rows.get(row_index as usize)));
     }
 
     #[inline]
@@ -115,7 +115,7 @@ impl Rows {
 
     /// Loads the rows of `row_indices` into the CPU cache, and starts loading the allocations of their newest records.
     pub(super) fn prefetch_accounts(&self, row_indices: impl Iterator<Item = u32> + Clone) {
-        row_indices.clone().for_each(|row_index| self.prefetch_row(row_index));
+        self.prefetch_rows(row_indices.clone());
         row_indices.for_each(|row_index| self.get_newest(row_index).record.prefetch_allocation());
     }
 

@@ -4,7 +4,7 @@
 //! rows of one block to be stored, and never for hashing. The lock of the tree is always taken first.
 
 use parking_lot::{Mutex, RwLock};
-use tilbury_parallel::prefetch_slice;
+use tilbury_parallel::{PrefetchList, prefetch_slice};
 use tilbury_types::state::compute_account_path;
 use tilbury_types::{Domain, Hash, MessageList};
 
@@ -78,8 +78,8 @@ impl LeafSource for RowSource<'_> {
     }
 
     #[inline]
-    fn prefetch_leaf(&self, leaf: u32) {
-        self.rows.prefetch_row(leaf);
+    fn locate_leaf(&self, leaf: u32, prefetches: &mut PrefetchList) {
+        prefetches.push_value(self.rows.get_newest(leaf));
     }
 }
 
@@ -120,7 +120,7 @@ impl Shard {
 
         let (mut tree, mut rows) = (self.tree.lock(), self.rows.write());
         rows.release_before(oldest.rows);
-        iterate_modified().for_each(|working| rows.prefetch_row(working.row_index));
+        rows.prefetch_rows(iterate_modified().map(|working| working.row_index));
         let mut keys = Vec::with_capacity(changes.accounts.len());
         for (working, prefix) in changes.accounts.into_iter().zip(changes.prefixes).filter(|it| it.0.is_modified) {
             let key = prefix.to_leaf_key(working.row_index);

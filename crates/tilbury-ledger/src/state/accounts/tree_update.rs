@@ -7,9 +7,10 @@
 //! Below the first depth with many affected subtrees, the steps run for one group of those at a time. So a node is still in
 //! the cache and in the TLB when it is hashed.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use tilbury_parallel::prefetch_value;
+use tilbury_parallel::PrefetchList;
 use tilbury_types::{Domain, Hash, hash_pairs};
 
 use super::hash_tree::{Child, HashTree, LOGGED_DEPTH, LeafLink, MAX_BUCKET_LENGTH, Slot, TreeVersion};
@@ -30,8 +31,8 @@ pub(super) trait LeafSource {
         keys.iter().map(|key| self.hash_leaf(key.get_leaf())).collect()
     }
 
-    /// Starts loading the content of `leaf` into the cache.
-    fn prefetch_leaf(&self, _leaf: u32) {}
+    /// Adds the content of `leaf` to `prefetches`.
+    fn locate_leaf(&self, _leaf: u32, _prefetches: &mut PrefetchList) {}
 }
 
 impl HashTree {
@@ -110,8 +111,10 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
     /// buckets that it reaches. It stops at a depth with over `max_count` subtrees, which it leaves in `subtrees`.
     fn find_buckets(&mut self, keys: &[LeafKey], subtrees: &mut Vec<Subtree>, max_count: usize) -> Vec<Subtree> {
         let [mut buckets, mut halves] = [(); 2].map(|()| Vec::with_capacity(keys.len().min(4 * GROUP_LENGTH)));
-        subtrees.iter().for_each(|subtree| self.prefetch_child(subtree.child));
+        let mut prefetches = PrefetchList::default();
+        subtrees.iter().for_each(|subtree| self.locate_child(subtree.child, &mut prefetches));
         while (1..=max_count).contains(&subtrees.len()) {
+            prefetches.prefetch_values();
             let depth = subtrees[0].depth;
             let mut stale_nodes = std::mem::take(self.get_stale_subtrees(depth));
             stale_nodes.reserve(subtrees.len());
@@ -129,17 +132,18 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
                 let children = link.children;
                 stale_nodes.push([2 * node, slot]);
                 let middle = start + count_left_keys(&keys[start..end], depth, |leaf| self.source.compute_path(leaf));
-                let mut push_half = |is_right: bool, keys| {
-                    let child = children[usize::from(is_right)];
-                    halves.push(Subtree { slot: 2 * node + u32::from(is_right), child, depth: depth + 1, keys });
-                    self.prefetch_child(child);
-                };
                 // Most nodes have one affected half. Its side is unpredictable, so no branch depends on it.
-                if (middle == start) | (middle == end) {
-                    push_half(middle == start, start..end);
-                } else {
-                    push_half(false, start..middle);
-                    push_half(true, middle..end);
+                let first_end = select_unpredictable(middle == start, end, middle);
+                let mut half = (middle == start, start..first_end);
+                loop {
+                    let (is_right, keys) = half;
+                    let (child, is_last) = (children[usize::from(is_right)], keys.end == end);
+                    halves.push(Subtree { slot: 2 * node + u32::from(is_right), child, depth: depth + 1, keys });
+                    self.locate_child(child, &mut prefetches);
+                    if is_last {
+                        break;
+                    }
+                    half = (true, middle..end);
                 }
             }
             *self.get_stale_subtrees(depth) = stale_nodes;
@@ -148,14 +152,15 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
         buckets
     }
 
+    /// Adds what the update reads first of `child` to `prefetches`.
     #[inline(always)]
-    fn prefetch_child(&self, child: Child) {
+    fn locate_child(&self, child: Child, prefetches: &mut PrefetchList) {
         if let Some(node) = child.find_node(self.base.node_count) {
-            prefetch_value(&self.tree.nodes[node as usize]);
-            prefetch_value(&self.tree.pairs[node as usize]);
+            prefetches.push_value(&self.tree.nodes[node as usize]);
+            prefetches.push_value(&self.tree.pairs[node as usize]);
         } else if let Some(leaf) = child.find_first_leaf() {
-            prefetch_value(&self.tree.leaves[leaf as usize]);
-            self.source.prefetch_leaf(leaf);
+            prefetches.push_value(&self.tree.leaves[leaf as usize]);
+            self.source.locate_leaf(leaf, prefetches);
         }
     }
 
