@@ -35,7 +35,7 @@ const RECEIVE_BURST: Duration = Duration::from_secs(1);
 /// The index of the shard that holds a receipt for segments.
 const RECEIPT_INDEX: u8 = 251;
 /// The size of that shard.
-const RECEIPT_SHARD_SIZE: usize = SHARD_OVERHEAD + 44;
+const RECEIPT_SHARD_SIZE: usize = SHARD_OVERHEAD + 52;
 
 /// How one message travels to one peer.
 #[derive(Debug, PartialEq, Eq)]
@@ -214,7 +214,7 @@ impl Path {
             self.peer_port = Some(source_port);
         }
         let (packet_count, lost_count) = self.monitor.record_report(report, now);
-        self.segment_sender.record_packets(packet_count, lost_count, now);
+        self.segment_sender.record_shard_packets(packet_count, lost_count, now);
         if let Some(shard) = shards.pop_if(|shard| shard.index == RECEIPT_INDEX) {
             self.segment_sender.record_receipt(decode(&shard.content).ok()?, now);
         }

@@ -20,6 +20,8 @@ const MAX_SUSPENSION: Duration = Duration::from_secs(12);
 #[derive(Debug, Default)]
 pub(super) struct CongestionMonitor {
     loss_probability: f64,
+    /// The same without bursts. Parity cannot restore those, and would fill their queue further.
+    scattered_loss_probability: f64,
     /// The time of the first of the consecutive late messages, and their number.
     late_messages: Option<(Instant, u32)>,
     /// The end and the nominal duration of the latest suspension.
@@ -27,22 +29,25 @@ pub(super) struct CongestionMonitor {
 }
 
 impl CongestionMonitor {
-    pub(super) fn get_loss_probability(&self) -> f64 {
-        self.loss_probability
+    pub(super) fn get_scattered_loss_probability(&self) -> f64 {
+        self.scattered_loss_probability
     }
 
     pub(super) fn is_congested(&self, now: Instant) -> bool {
         self.suspension.is_some_and(|(end_time, _)| now < end_time)
     }
 
-    /// Records that `lost_count` of `packet_count` further packets were lost.
-    pub(super) fn record_packets(&mut self, packet_count: u64, lost_count: u64, now: Instant) {
+    /// Records that `lost_count` of `packet_count` further packets were lost, and `burst_lost_count` of them in bursts.
+    pub(super) fn record_packets(&mut self, packet_count: u64, lost_count: u64, burst_lost_count: u64, now: Instant) {
         if packet_count == 0 {
             return;
         }
         let weight = 1.0 - (-(packet_count as f64) / LOSS_WINDOW_LENGTH).exp();
-        let sample = lost_count.min(packet_count) as f64 / packet_count as f64;
-        self.loss_probability += weight * (sample - self.loss_probability);
+        let update_average = |average: &mut f64, count: u64| {
+            *average += weight * (count.min(packet_count) as f64 / packet_count as f64 - *average);
+        };
+        update_average(&mut self.loss_probability, lost_count);
+        update_average(&mut self.scattered_loss_probability, lost_count.saturating_sub(burst_lost_count));
         if self.loss_probability > MAX_LOSS_PROBABILITY {
             // The next suspension needs new evidence.
             self.loss_probability = MAX_LOSS_PROBABILITY / 2.0;
@@ -81,11 +86,11 @@ mod tests {
     #[test]
     fn random_loss_is_measured_and_heavy_loss_suspends_segments_for_doubling_times() {
         let (mut monitor, mut now) = (CongestionMonitor::default(), Instant::now());
-        (0..100).for_each(|_| monitor.record_packets(100, 3, now));
-        assert!((monitor.get_loss_probability() - 0.03).abs() < 0.001 && !monitor.is_congested(now));
+        (0..100).for_each(|_| monitor.record_packets(100, 3, 0, now));
+        assert!((monitor.get_scattered_loss_probability() - 0.03).abs() < 0.001 && !monitor.is_congested(now));
         for (pause_s, expected_s) in [(0, 3), (0, 6), (0, 12), (0, 12), (60, 3)] {
             now += Duration::from_secs(pause_s);
-            monitor.record_packets(100, 50, now);
+            monitor.record_packets(100, 50, 50, now);
             assert!(monitor.is_congested(now + Duration::from_millis(expected_s * 1000 - 1)));
             now += Duration::from_millis(expected_s * 1500);
             assert!(!monitor.is_congested(now));

@@ -40,6 +40,8 @@ struct SegmentHeader {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Receipt {
     packets: Report,
+    /// The number of packets that were lost in bursts that are too long for parity.
+    burst_lost_count: u64,
     /// The time since the packet with the highest number has arrived.
     delay_us: u32,
     delivered_messages: ReplayWindow,

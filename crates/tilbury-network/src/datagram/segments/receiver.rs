@@ -22,6 +22,8 @@ const RECEIVE_BURST: Duration = Duration::from_secs(1);
 const RECEIPT_REPEAT_COUNT: u8 = 3;
 /// Time for which a receipt waits for a packet that the node sends anyway.
 const RECEIPT_DELAY: Duration = Duration::from_millis(100);
+/// Number of consecutive lost packets from which they are a burst, as when a queue overflows.
+const MIN_BURST_LENGTH: u64 = 4;
 
 /// What a segment has caused.
 #[derive(Debug, Default)]
@@ -36,6 +38,7 @@ pub(crate) struct Arrival {
 pub(crate) struct SegmentReceiver {
     packets: ReplayWindow,
     accepted_count: u64,
+    burst_lost_count: u64,
     /// When the packet with the highest number has arrived.
     arrival_time: Option<Instant>,
     bucket: TokenBucket,
@@ -77,6 +80,10 @@ impl SegmentReceiver {
         let header = SegmentHeader::deserialize(&mut content).ok()?;
         let geometry = Geometry::new(header.message_size as usize, content.len())?;
         let packet_number = packet_number & !SEGMENT_FLAG;
+        let gap_length = packet_number.saturating_sub(self.packets.highest_number + 1);
+        if gap_length >= MIN_BURST_LENGTH {
+            self.burst_lost_count += gap_length;
+        }
         if !self.packets.insert_number(packet_number) {
             return None;
         }
@@ -138,6 +145,7 @@ impl SegmentReceiver {
         self.change_time = None;
         Some(Receipt {
             packets: Report::new(self.packets.highest_number, self.accepted_count),
+            burst_lost_count: self.burst_lost_count,
             delay_us: (now - self.arrival_time?).as_micros().try_into().unwrap_or(u32::MAX),
             delivered_messages: self.delivered_messages,
         })

@@ -75,6 +75,7 @@ pub(crate) struct SegmentSender {
     unconfirmed: VecDeque<SentMessage>,
     lost: Vec<LostMessage>,
     latest_report: Report,
+    latest_burst_lost_count: u64,
     /// Whether a message has timed out since the latest receipt. What an outage loses says nothing about the path after it.
     has_timed_out: bool,
 }
@@ -120,7 +121,8 @@ impl SegmentSender {
         let geometry = Geometry::fit_message(message.payload.bytes.len(), max_segment_size)?;
         // An urgent message must also survive the first loss on a path that had none.
         let min_parity_count = usize::from(!message.schedule.is_low_priority);
-        let parity_count = geometry.compute_parity_count(self.congestion.get_loss_probability()).max(min_parity_count);
+        let parity_count =
+            geometry.compute_parity_count(self.congestion.get_scattered_loss_probability()).max(min_parity_count);
         let packet_count = geometry.data_count + parity_count;
         let first_packet_number = self.last_packet_number + 1;
         packets.clear();
@@ -151,19 +153,22 @@ impl SegmentSender {
     }
 
     /// Records the path's loss of other packets, so that the first message after a pause has enough parity.
-    pub(crate) fn record_packets(&mut self, packet_count: u64, lost_count: u64, now: Instant) {
-        self.congestion.record_packets(packet_count, lost_count, now);
+    pub(crate) fn record_shard_packets(&mut self, packet_count: u64, lost_count: u64, now: Instant) {
+        self.congestion.record_packets(packet_count, lost_count, 0, now);
     }
 
-    pub(crate) fn record_receipt(&mut self, Receipt { packets, delay_us, delivered_messages }: Receipt, now: Instant) {
+    pub(crate) fn record_receipt(&mut self, receipt: Receipt, now: Instant) {
+        let Receipt { packets, burst_lost_count, delay_us, delivered_messages } = receipt;
         let highest_number = packets.highest_number;
         if !(self.latest_report.highest_number..=self.last_packet_number).contains(&highest_number) {
             return;
         }
         let (packet_count, lost_count) = packets.count_since(self.latest_report);
+        let new_burst_lost_count = burst_lost_count.saturating_sub(self.latest_burst_lost_count);
         self.latest_report = packets;
+        self.latest_burst_lost_count = burst_lost_count;
         if packet_count > 0 && !std::mem::take(&mut self.has_timed_out) {
-            self.congestion.record_packets(packet_count, lost_count, now);
+            self.congestion.record_packets(packet_count, lost_count, new_burst_lost_count, now);
         }
         let delay = Duration::from_micros(delay_us.into());
         let newest = self.unconfirmed.iter().find(|sent| sent.packet_numbers.contains(&highest_number));

@@ -123,6 +123,17 @@ fn reordered_message_is_not_resent_and_a_lost_one_is_delivered_once() {
 }
 
 #[test]
+fn burst_of_losses_adds_no_parity() {
+    for (lost_count, expected_packet_count) in [(3, 9), (4, 7)] {
+        let mut link = Link::new(8948);
+        let packets = link.seal_message();
+        link.receive_packets(packets.into_iter().skip(lost_count));
+        link.return_receipt();
+        assert_eq!(link.seal_message().len(), expected_packet_count);
+    }
+}
+
+#[test]
 fn missing_receipt_stops_new_messages_and_then_times_out() {
     let mut link = Link::new(8948);
     link.seal_message();
@@ -228,7 +239,8 @@ fn arbitrary_segments_and_receipts_cause_no_panic() {
     for highest_number in [0, 1, 43, 44, u64::MAX] {
         let packets = Report { highest_number, lost_count: u64::MAX };
         let delivered_messages = borsh::from_slice(&[255; 24]).unwrap();
-        link.sender.record_receipt(Receipt { packets, delay_us: u32::MAX, delivered_messages }, link.now);
+        let receipt = Receipt { packets, burst_lost_count: u64::MAX, delay_us: u32::MAX, delivered_messages };
+        link.sender.record_receipt(receipt, link.now);
     }
     assert_eq!(link.take_lost_ids(), [1]);
 }
