@@ -12,9 +12,9 @@ use crate::environment::Environment;
 
 /// Time in which a load decays to 1/e. A load is therefore the weight per this time.
 const DECAY_DURATION_US: f64 = 1_000_000.0;
-/// Transfers per second, summed over all recipients, that any relay may send. They are about 550 Mbit/s, at which the
-/// queue of a link of 1 Gbit/s costs as much time as a detour through another region.
-const MIN_UPLOAD_LIMIT: f64 = 550_000.0;
+/// Transfers per second, summed over all recipients, that any relay may send. They are about 400 Mbit/s, and 510 with
+/// the parity for 1% loss. Above that, the queue of a link of 1 Gbit/s costs more time than a detour through another region.
+const MIN_UPLOAD_LIMIT: f64 = 400_000.0;
 /// Multiple of the mean load that a relay may have above that.
 const MAX_LOAD_FACTOR: f64 = 1.15;
 

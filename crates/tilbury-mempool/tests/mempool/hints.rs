@@ -61,8 +61,9 @@ fn relay_sends_compact_batches_only_under_load_to_new_peers_and_hints_only_to_va
     node.submit_input(MempoolInput::NextProposers(vec![(Slot(1), get_peer(0))]));
     node.receive_message(4, Gossip::RelayRequest(second.clone()));
     let expected = [
-        // The proposer comes first, and then the most distant seat.
-        ([0, 3, 2].map(get_peer).to_vec(), Gossip::CompactBatch(second.clone(), create_hints(&second))),
+        // The proposer comes first, in a class of its own, and then the most distant seat.
+        (vec![get_peer(0)], Gossip::CompactBatch(second.clone(), create_hints(&second))),
+        ([3, 2].map(get_peer).to_vec(), Gossip::CompactBatch(second.clone(), create_hints(&second))),
         ([4, 5].map(get_peer).to_vec(), Gossip::CompactBatch(second.clone(), Vec::new())),
         (vec![get_peer(1)], Gossip::Batch(second)),
     ];

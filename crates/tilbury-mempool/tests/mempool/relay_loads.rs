@@ -38,8 +38,8 @@ fn choose_relay(round_trips_ms: [u64; 6], batch_counts: [usize; 6]) -> usize {
 #[test]
 fn nearest_seat_relays_until_it_has_more_than_its_share_of_a_high_load() {
     let round_trips_ms = [0, 100, 200, 300, 400, 400];
-    assert_eq!(choose_relay(round_trips_ms, [3, 0, 0, 0, 0, 0]), 0);
-    assert_eq!(choose_relay(round_trips_ms, [4, 0, 0, 0, 0, 0]), 1);
+    assert_eq!(choose_relay(round_trips_ms, [2, 0, 0, 0, 0, 0]), 0);
+    assert_eq!(choose_relay(round_trips_ms, [3, 0, 0, 0, 0, 0]), 1);
     assert_eq!(choose_relay(round_trips_ms, [5, 5, 2, 2, 2, 0]), 2);
     assert_eq!(choose_relay(round_trips_ms, [5, 5, 5, 5, 5, 0]), 0);
 }
