@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tilbury_ledger::fixture::GenesisBuilder;
 use tilbury_mempool::{Gossip, LedgerLoad, MempoolInput};
 use tilbury_types::Batch;
 
@@ -40,6 +41,24 @@ fn waiting_batch_is_verified_beside_the_ledger_once_a_block_names_it() {
     let (block, _) = node.build_block(&batches, &[]);
     node.pin_block(&block, &[]);
     assert_eq!(count_running_jobs(&node), 1);
+}
+
+#[test]
+fn job_for_a_block_takes_half_of_a_threads_share() {
+    // The block limit of the other tests' chain is too low for this block.
+    let genesis = GenesisBuilder::new(4, 0, FUNDED_COUNT).build();
+    let chain_id = genesis.0.compute_chain_id();
+    let entries = Vec::from_iter((0..4096).map(|salt| sign_chain_transfer(&chain_id, 1, salt, get_address(0), 1)));
+    let batches = Vec::from_iter(entries.chunks(512).map(to_batch));
+    for (load, expected_sizes) in [(LedgerLoad::Awaited, vec![1024]), (LedgerLoad::Idle, vec![1024, 1024])] {
+        let mut node = Node::start_with_genesis(&genesis, true);
+        node.held_jobs = Some(Vec::new());
+        node.submit_input(MempoolInput::LedgerLoad(load));
+        let (block, _) = node.build_block(&batches, &[]);
+        node.pin_block(&block, &batches);
+        let sizes = Vec::from_iter(node.held_jobs.iter().flatten().map(|job| job.count_signatures()));
+        assert_eq!(sizes, expected_sizes);
+    }
 }
 
 #[test]
