@@ -45,6 +45,10 @@ impl Logger<'_> {
         let text = match (observation, cluster.find_process(node)) {
             _ if self.0.is_none() => return,
             (Observation::Traced(text), _) => format!("receives {text}"),
+            (Observation::Executed { executed, batches, is_built: true, .. }, _) => {
+                let weight: usize = batches.iter().map(|batch| batch.get_weight()).sum();
+                format!("builds {} of weight {weight}", format_block(executed.id))
+            }
             (Observation::Warned(warning), _) => format!("warns: {warning}"),
             (Observation::Published(ChainUpdate::Finalized(finalization), _), _) => {
                 format!("finalizes {}", format_block(finalization.get_last_block().executed.id))

@@ -231,7 +231,24 @@ fn block_executes_only_the_batches_after_its_prefix_which_stays_hidden_until_the
     // A late part neither reverts nor drops the proposed block.
     assert!(!follower.execute_prefix(template, Vec::new(), &[]));
     follower.finalize(&expected.id.hash).unwrap();
-    assert_eq!(follower.get_execution_counters(), ExecutionCounters { block_count: 1, weight: 3 });
+    assert_eq!(
+        follower.get_execution_counters(),
+        ExecutionCounters { block_count: 1, weight: 3, hashed_receipt_count: 0 }
+    );
+}
+
+/// The next proposer announces its first batches at that point, and all other nodes wait for them.
+#[test]
+fn filter_drops_the_batches_of_the_parent_without_hashing_its_state() {
+    let mut chain = TestChain::with_version_4_genesis();
+    chain.batch_length = 1;
+    let transfers = [0, 1].map(|sender_index| chain.sign_transfer(sender_index, build_transfer(3, 0, 5)));
+    let batches = chain.build_batches(&transfers);
+    let (_, parent) = chain.ledger.build_block(chain.build_template(), Vec::new(), &batches[..1]).unwrap();
+    assert_eq!(chain.ledger.filter_batches(&parent.id.hash, batches.clone()), batches[1..]);
+    assert_eq!(chain.ledger.get_execution_counters().hashed_receipt_count, 0);
+    chain.ledger.prepare_state_root(&parent.id.hash);
+    assert_eq!(chain.ledger.get_execution_counters().hashed_receipt_count, 1);
 }
 
 #[test]

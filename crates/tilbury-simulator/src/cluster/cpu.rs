@@ -2,15 +2,15 @@
 
 use std::collections::VecDeque;
 
-/// A microsecond of one core. Any percentage of it divides evenly among up to 16 jobs. Rounding would let frequent calls
+/// A microsecond of one core. Any percentage of it divides evenly among up to 16 threads. Rounding would let frequent calls
 /// stop all progress.
 const TICKS_PER_US: u64 = 100 * 720_720;
 
 /// The threads on which a job can run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ThreadKind {
-    /// The one thread that owns the ledger.
-    Ledger,
+    /// The one thread that owns the ledger, with as many of its workers as make this number of threads.
+    Ledger(u64),
     /// One thread per core.
     Verifier,
 }
@@ -34,6 +34,8 @@ struct CpuJob<T> {
 
 pub(super) struct Cpu<T> {
     core_count: u64,
+    /// The CPU time that one thread gets at most, in percent of one core.
+    core_percent: u64,
     /// The CPU time that all threads get together, in percent of one core.
     available_percent: u64,
     /// The time as of which `remaining_ticks` holds for every job.
@@ -48,6 +50,7 @@ impl<T> Cpu<T> {
     pub(super) fn new(core_count: usize) -> Self {
         Self {
             core_count: core_count as u64,
+            core_percent: 100,
             available_percent: 100 * core_count as u64,
             now_us: 0,
             running_jobs: Vec::new(),
@@ -56,13 +59,14 @@ impl<T> Cpu<T> {
         }
     }
 
-    /// From `time_us` on, gives all threads together `limit_percent` of one core, or all cores if that is `None`.
-    pub(super) fn set_limit(&mut self, time_us: u64, limit_percent: Option<u64>) {
+    /// From `time_us` on, gives a thread up to `core_percent` of one core, and all together up to `available_percent`.
+    pub(super) fn set_limits(&mut self, time_us: u64, core_percent: u64, available_percent: u64) {
         self.advance_time(time_us);
-        self.available_percent = limit_percent.unwrap_or(u64::MAX).min(100 * self.core_count);
+        self.core_percent = core_percent;
+        self.available_percent = available_percent;
     }
 
-    /// Queues a job at `start_us` that needs `cpu_us` of one core, and then yields `output`.
+    /// Queues a job at `start_us` that needs `cpu_us` on each of its threads, and then yields `output`.
     pub(super) fn queue_job(&mut self, thread_kind: ThreadKind, start_us: u64, cpu_us: u64, output: T) {
         self.advance_time(start_us);
         let remaining_ticks = cpu_us * TICKS_PER_US;
@@ -84,8 +88,12 @@ impl<T> Cpu<T> {
 
     /// Returns the progress of each running job.
     fn get_ticks_per_us(&self) -> u64 {
-        let job_count = self.running_jobs.len().max(1) as u64;
-        (TICKS_PER_US / 100 * self.available_percent / job_count).min(TICKS_PER_US)
+        let count_threads = |job: &CpuJob<T>| match job.thread_kind {
+            ThreadKind::Ledger(thread_count) => thread_count,
+            ThreadKind::Verifier => 1,
+        };
+        let thread_count = self.running_jobs.iter().map(count_threads).sum::<u64>().max(1);
+        (TICKS_PER_US / 100 * self.available_percent / thread_count).min(TICKS_PER_US / 100 * self.core_percent)
     }
 
     fn advance_time(&mut self, time_us: u64) {
@@ -117,8 +125,9 @@ impl<T> Cpu<T> {
     }
 
     fn has_idle_thread(&self, thread_kind: ThreadKind) -> bool {
-        let thread_count = if thread_kind == ThreadKind::Ledger { 1 } else { self.core_count };
-        (self.running_jobs.iter().filter(|job| job.thread_kind == thread_kind).count() as u64) < thread_count
+        let is_verifier = thread_kind == ThreadKind::Verifier;
+        let jobs = self.running_jobs.iter().filter(|job| (job.thread_kind == ThreadKind::Verifier) == is_verifier);
+        (jobs.count() as u64) < if is_verifier { self.core_count } else { 1 }
     }
 }
 
@@ -138,32 +147,47 @@ mod tests {
 
     #[test]
     fn jobs_on_cores_of_their_own_take_their_cpu_time() {
-        assert_eq!(run_jobs(2, &[(Ledger, 0, 100), (Verifier, 10, 50)]), [(1, 60, 50), (0, 100, 100)]);
+        assert_eq!(run_jobs(2, &[(Ledger(1), 0, 100), (Verifier, 10, 50)]), [(1, 60, 50), (0, 100, 100)]);
     }
 
     #[test]
     fn verifier_on_the_only_core_halves_the_speed_of_the_ledger() {
-        assert_eq!(run_jobs(1, &[(Ledger, 0, 100), (Verifier, 10, 50)]), [(1, 110, 100), (0, 150, 150)]);
+        assert_eq!(run_jobs(1, &[(Ledger(1), 0, 100), (Verifier, 10, 50)]), [(1, 110, 100), (0, 150, 150)]);
     }
 
     #[test]
     fn limit_slows_jobs_down_only_while_they_exceed_it_together() {
         let mut cpu = Cpu::new(4);
-        cpu.set_limit(0, Some(150));
-        [(Ledger, 130), (Verifier, 30), (Verifier, 30)].into_iter().for_each(|it| cpu.queue_job(it.0, 0, it.1, ()));
+        cpu.set_limits(0, 100, 150);
+        [(Ledger(1), 130), (Verifier, 30), (Verifier, 30)].into_iter().for_each(|it| cpu.queue_job(it.0, 0, it.1, ()));
         assert_eq!(Vec::from_iter(cpu.take_finished_jobs(1000).iter().map(|job| job.end_us)), [60, 60, 160]);
+    }
+
+    #[test]
+    fn ledger_job_gets_a_share_for_each_of_its_threads() {
+        let mut cpu = Cpu::new(2);
+        [(Ledger(3), 100), (Verifier, 50)].into_iter().for_each(|it| cpu.queue_job(it.0, 0, it.1, ()));
+        assert_eq!(Vec::from_iter(cpu.take_finished_jobs(1000).iter().map(|job| job.end_us)), [100, 175]);
+    }
+
+    #[test]
+    fn withheld_time_slows_a_single_job_down() {
+        let mut cpu = Cpu::new(4);
+        cpu.set_limits(0, 50, 200);
+        cpu.queue_job(Ledger(1), 0, 100, ());
+        assert_eq!(cpu.find_next_end_us(), Some(200));
     }
 
     #[test]
     fn frequent_calls_do_not_slow_jobs_down() {
         let mut cpu = Cpu::new(1);
-        [Ledger, Verifier].into_iter().for_each(|thread_kind| cpu.queue_job(thread_kind, 0, 100, ()));
+        [Ledger(1), Verifier].into_iter().for_each(|thread_kind| cpu.queue_job(thread_kind, 0, 100, ()));
         assert!((0..200).all(|time_us| cpu.take_finished_jobs(time_us).is_empty()));
         assert_eq!(cpu.take_finished_jobs(200).len(), 2);
     }
 
     #[test]
     fn wait_for_a_thread_is_no_part_of_the_duration() {
-        assert_eq!(run_jobs(4, &[(Ledger, 0, 100), (Ledger, 0, 50)]), [(0, 100, 100), (1, 150, 50)]);
+        assert_eq!(run_jobs(4, &[(Ledger(1), 0, 100), (Ledger(1), 0, 50)]), [(0, 100, 100), (1, 150, 50)]);
     }
 }

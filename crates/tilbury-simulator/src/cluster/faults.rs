@@ -63,6 +63,12 @@ impl ActiveFaults {
         self.iterate_kinds(node).filter_map(to_percent).min()
     }
 
+    /// Returns the percentage of each core's time that the host of `node` leaves to it.
+    pub(crate) fn get_core_percent(&self, node: usize) -> u64 {
+        let to_percent = |kind| if let FaultKind::WithholdCores(percent) = kind { percent } else { 0 };
+        100 - self.iterate_kinds(node).map(to_percent).max().unwrap_or(0)
+    }
+
     /// Returns the time that faults add to the execution of a block on `node`.
     pub(crate) fn get_execution_delay_us(&self, node: usize) -> u64 {
         self.iterate_kinds(node)

@@ -69,6 +69,8 @@ pub enum FaultKind {
     SlowCpu(u64),
     /// Limits the ledger and the verifiers together to this percentage of one core, as a host with other tenants does.
     LimitCpu(u64),
+    /// Takes this percentage of the time of every core, so that a single thread is slower too. The highest one applies.
+    WithholdCores(u64),
     /// Adds this many milliseconds to the execution of each block.
     DelayExecution(u64),
     /// Suspends the processes.

@@ -24,12 +24,16 @@ pub struct Timing {
     pub link_mbit_per_second: u64,
     /// Number of cores of each node, which its ledger and its verifiers share.
     pub core_count: usize,
+    /// CPU time that a node's other threads take from those cores, in percent of one core.
+    pub overhead_cpu_percent: u64,
     /// Time to execute or build a block, whatever its size.
     pub execution_ms: RangeInclusive<u64>,
     /// Time that each transaction adds to that.
     pub transaction_execution_ns: u64,
     /// Time that each receipt adds to the hashing of the state after its block.
     pub transaction_state_root_ns: u64,
+    /// Number of threads that each spend that time. An execution has one thread.
+    pub state_root_thread_count: u64,
     /// Time to verify the signature of one transaction in a group.
     pub transaction_signature_us: u64,
     /// Time to sync the log, and again to replace the signer file.
@@ -47,9 +51,11 @@ impl Timing {
             vote_delay_ms: 0,
             link_mbit_per_second: 1000,
             core_count: 4,
+            overhead_cpu_percent: 0,
             execution_ms: 30..=60,
             transaction_execution_ns: 2000,
             transaction_state_root_ns: 0,
+            state_root_thread_count: 1,
             transaction_signature_us: 5,
             sync_ms: 2..=8,
             clock_skew_ms: 25,
