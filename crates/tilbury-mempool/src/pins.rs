@@ -157,6 +157,11 @@ impl PinnedBlocks {
         self.0.get(hash).map(|pinned| pinned.arrival_range_us.start)
     }
 
+    /// Returns whether the ledger has yet to execute a block whose signatures are skipped.
+    pub(crate) fn has_unexecuted_skipped_block(&self) -> bool {
+        self.0.values().any(|pinned| pinned.is_skipped && pinned.executed.is_none())
+    }
+
     /// Stops or resumes the signature checks of the block `hash`.
     pub(crate) fn set_skipped(&mut self, pool: &mut BatchPool, hash: &Hash, is_skipped: bool) {
         let Some(pinned) = self.0.get_mut(hash).filter(|pinned| pinned.missing.is_empty()) else { return };

@@ -67,6 +67,7 @@ fn get_job_load(job: &LedgerJob) -> LedgerLoad {
         LedgerJob::Execute(..) | LedgerJob::Build(..) | LedgerJob::Announce { is_last: true, .. } => {
             LedgerLoad::Awaited
         }
+        LedgerJob::Import(..) | LedgerJob::Replace { .. } => LedgerLoad::CatchingUp,
         _ => LedgerLoad::Preparing,
     }
 }

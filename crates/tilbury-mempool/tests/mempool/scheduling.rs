@@ -24,8 +24,8 @@ fn count_running_jobs(node: &Node) -> usize {
 
 #[test]
 fn verification_ahead_leaves_cores_to_the_ledger() {
-    let loads = [LedgerLoad::Idle, LedgerLoad::Preparing, LedgerLoad::Awaited];
-    assert_eq!(loads.map(|load| count_running_jobs(&start_loaded_validator(load).0)), [2, 1, 0]);
+    let loads = [LedgerLoad::Idle, LedgerLoad::Preparing, LedgerLoad::Awaited, LedgerLoad::CatchingUp];
+    assert_eq!(loads.map(|load| count_running_jobs(&start_loaded_validator(load).0)), [2, 1, 0, 0]);
 }
 
 #[test]
@@ -58,6 +58,18 @@ fn job_for_a_block_takes_half_of_a_threads_share() {
         node.pin_block(&block, &batches);
         let sizes = Vec::from_iter(node.held_jobs.iter().flatten().map(|job| job.count_signatures()));
         assert_eq!(sizes, expected_sizes);
+    }
+}
+
+#[test]
+fn nothing_is_verified_while_the_ledger_works_towards_a_block_with_skipped_signatures() {
+    for (load, expected_count) in [(LedgerLoad::Preparing, 0), (LedgerLoad::Awaited, 0), (LedgerLoad::Idle, 2)] {
+        let (mut node, batches) = start_loaded_validator(LedgerLoad::CatchingUp);
+        node.extend_head(&batches[..1]);
+        node.submit_input(MempoolInput::SkipSignatures(node.head.hash));
+        node.extend_head(&batches[1..3]);
+        node.submit_input(MempoolInput::LedgerLoad(load));
+        assert_eq!(count_running_jobs(&node), expected_count, "{load:?}");
     }
 }
 

@@ -19,9 +19,9 @@ fn slow_down_seat(scenario: &mut Scenario) {
     scenario.faults.push(Fault { duration_ms: None, ..fault });
 }
 
-#[test]
-fn seat_with_three_quarters_of_the_needed_cpu_time_trails_by_less_than_3_s() {
-    let events = record_events(&crate::build_variant(0, slow_down_seat));
+/// Returns the number of final blocks of the slow node, and the longest time by which it has trailed node 0.
+fn measure_trailing_time_s(scenario: &Scenario) -> (usize, f64) {
+    let events = record_events(scenario);
     // The time at which a node first had each height as final, by height.
     let list_final_times_s = |node: usize| {
         let mut times_s = Vec::new();
@@ -34,7 +34,32 @@ fn seat_with_three_quarters_of_the_needed_cpu_time_trails_by_less_than_3_s() {
     let (fast_times_s, slow_times_s) = (list_final_times_s(0), list_final_times_s(SLOW_NODE));
     let max_delay_s =
         fast_times_s.iter().zip(&slow_times_s).map(|(fast_s, slow_s)| slow_s - fast_s).fold(0.0, f64::max);
-    assert!(slow_times_s.len() >= 24 && max_delay_s < 1.5, "{} blocks, {max_delay_s} s late", slow_times_s.len());
+    (slow_times_s.len(), max_delay_s)
+}
+
+#[test]
+fn seat_with_three_quarters_of_the_needed_cpu_time_trails_by_less_than_3_s() {
+    let (block_count, delay_s) = measure_trailing_time_s(&crate::build_variant(0, slow_down_seat));
+    assert!(block_count >= 24 && delay_s < 1.5, "{block_count} blocks, {delay_s} s late");
+}
+
+/// The costs are those of 250,000 transfers/s on 4 cores. The ledger alone then needs 80% of the slow seat's time, so any
+/// verification beside it makes the seat fall further behind.
+#[test]
+fn seat_whose_host_withholds_almost_half_of_each_core_trails_by_less_than_3_s() {
+    let scenario = crate::build_variant(0, |scenario| {
+        slow_down_seat(scenario);
+        let timing = &mut scenario.timing;
+        timing.core_count = 4;
+        timing.overhead_cpu_percent = 100;
+        timing.transaction_execution_ns = 320_000;
+        timing.transaction_state_root_ns = 70_000;
+        timing.state_root_thread_count = 4;
+        timing.transaction_signature_us = 1100;
+        scenario.faults[0].kind = FaultKind::WithholdCores(45);
+    });
+    let (block_count, delay_s) = measure_trailing_time_s(&scenario);
+    assert!(block_count >= 24 && delay_s < 3.0, "{block_count} blocks, {delay_s} s late");
 }
 
 #[test]
