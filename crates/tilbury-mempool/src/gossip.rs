@@ -50,6 +50,10 @@ pub enum Gossip {
     BatchOffer(Hash),
     /// Asks for the [`Gossip::Batch`] of a [`Gossip::BatchOffer`].
     CanonicalRequest(Hash),
+    /// The next proposer asks which of the batches with these digests the recipient has verified.
+    ConfirmationRequest(Vec<Hash>),
+    /// The sender has verified the signatures and the fees of the batches with these digests.
+    Confirmation(Vec<Hash>),
     /// A message whose batch has only transactions that may wait behind newer ones in an overload. The mark can only delay
     /// the batch, which its sender could do anyway.
     Deferrable(Box<Gossip>),
@@ -71,6 +75,8 @@ enum WireMessage<'a> {
     CompactBatch(BatchEncoding<'a>, Vec<[u8; 32]>),
     BatchOffer(Hash),
     CanonicalRequest(Hash),
+    ConfirmationRequest(Cow<'a, [Hash]>),
+    Confirmation(Cow<'a, [Hash]>),
 }
 
 /// The kind tag of [`WireMessage::CompactBatch`].
@@ -161,14 +167,17 @@ impl Gossip {
 
     fn decode_unmarked(chain_id: &ChainId, state: Option<&FinalizedState>, bytes: &[u8]) -> Result<Self, GossipError> {
         let decode_batch = |bytes: Cow<[u8]>| Batch::decode(chain_id, bytes.into_owned()).map(Arc::new);
+        let check_digests = |digests: Cow<[Hash]>| match digests.len() {
+            0..=MAX_BLOCK_BATCH_COUNT => Ok(digests.into_owned()),
+            digest_count => Err(GossipError::TooManyDigests(digest_count)),
+        };
         Ok(match decode(bytes)? {
             WireMessage::Batch(bytes) => Self::Batch(decode_batch(bytes)?),
             WireMessage::RelayRequest(bytes) => Self::RelayRequest(decode_batch(bytes)?),
             WireMessage::BatchResponse(bytes) => Self::BatchResponse(decode_batch(bytes)?),
-            WireMessage::BatchRequest(digests) => match digests.len() {
-                0..=MAX_BLOCK_BATCH_COUNT => Self::BatchRequest(digests.into_owned()),
-                digest_count => return Err(GossipError::TooManyDigests(digest_count)),
-            },
+            WireMessage::BatchRequest(digests) => Self::BatchRequest(check_digests(digests)?),
+            WireMessage::ConfirmationRequest(digests) => Self::ConfirmationRequest(check_digests(digests)?),
+            WireMessage::Confirmation(digests) => Self::Confirmation(check_digests(digests)?),
             WireMessage::Operation(operation) => match operation.iterate_vote_keys().count() {
                 0..=MAX_KEY_COUNT => Self::Operation(operation),
                 key_count => return Err(GossipError::TooManyKeys(key_count)),
@@ -207,6 +216,8 @@ impl Gossip {
         let message = match self {
             Self::Batch(batch) => WireMessage::Batch(batch.as_bytes().into()),
             Self::BatchRequest(digests) => WireMessage::BatchRequest(digests.into()),
+            Self::ConfirmationRequest(digests) => WireMessage::ConfirmationRequest(digests.into()),
+            Self::Confirmation(digests) => WireMessage::Confirmation(digests.into()),
             Self::Operation(operation) => WireMessage::Operation(operation.clone()),
             Self::RelayRequest(batch) => WireMessage::RelayRequest(batch.as_bytes().into()),
             Self::BatchResponse(batch) => WireMessage::BatchResponse(batch.as_bytes().into()),

@@ -1,7 +1,8 @@
 //! Prints the p99 of a surge on busy validators, in virtual time. The costs are those of 250,000 transfers/s and 100 million
 //! accounts on 4 cores.
 //!
-//! `surge SEED_COUNT [PREFIX...]` runs the cases whose names start with one of the prefixes, or all of them.
+//! `surge SEED_COUNT [PREFIX...]` runs the cases whose names start with one of the prefixes, or all of them. It also prints the
+//! events of the seed in the environment variable `LOGGED_SEED`.
 
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -19,12 +20,13 @@ const SURGE_DURATION_MS: u64 = 15_000;
 type Case = (&'static str, fn(u64) -> Scenario);
 
 const CASES: &[Case] = &[
-    ("even", build_surge),
-    ("uneven", |seed| add_noise(build_surge(seed))),
-    ("withheld", |seed| add_withheld_cores(add_noise(build_surge(seed)))),
+    ("noise", |seed| add_noise(build_surge(seed, 3400))),
+    ("withheld", |seed| add_withheld_cores(add_noise(build_surge(seed, 3400)))),
+    ("saturated", |seed| add_withheld_cores(add_noise(build_surge(seed, 4600)))),
 ];
 
-fn build_surge(seed: u64) -> Scenario {
+/// A transfer's signature takes `signature_ns`. The measured time is 3,400 ns.
+fn build_surge(seed: u64, signature_ns: u64) -> Scenario {
     let mut scenario = NamedScenario::find("national").expect("the scenario exists").build_with_seats(seed, SEAT_COUNT);
     scenario.set_rate(40_000 / SCALE);
     scenario.gateway_count = 3;
@@ -38,26 +40,25 @@ fn build_surge(seed: u64) -> Scenario {
     scenario.clients.measured_range_ms = Some(SURGE_START_MS..SURGE_START_MS + SURGE_DURATION_MS);
     let timing = &mut scenario.timing;
     timing.link_mbit_per_second = 1000;
-    let costs = Vec::from_iter(std::env::var("COSTS").unwrap().split(',').map(|it| it.parse::<u64>().unwrap()));
-    timing.overhead_cpu_percent = costs[0];
-    timing.state_root_thread_count = costs[1];
-    timing.transaction_execution_ns = costs[2] * SCALE;
-    timing.transaction_state_root_ns = costs[3] * SCALE;
-    timing.transaction_signature_us = costs[4] * SCALE / 1000;
+    timing.overhead_cpu_percent = 110;
+    timing.transaction_execution_ns = 1700 * SCALE;
+    timing.transaction_state_root_ns = 450 * SCALE;
+    timing.state_root_thread_count = 4;
+    timing.transaction_signature_us = signature_ns * SCALE / 1000;
     scenario
 }
 
-fn limit_cpu(scenario: &mut Scenario, node: usize, percent: u64, delay_ms: u64, duration_ms: u64) {
+fn withhold_cores(scenario: &mut Scenario, node: usize, percent: u64, delay_ms: u64, duration_ms: u64) {
     let (trigger, kind) = (Trigger::Proposal(Height(1)), FaultKind::WithholdCores(percent));
     scenario.faults.push(Fault { trigger, delay_ms, duration_ms: Some(duration_ms), nodes: vec![node], kind });
 }
 
-/// Takes up to 0.6 cores from each seat, and another amount every second.
+/// Takes up to one core from each seat, and another amount every second.
 fn add_noise(mut scenario: Scenario) -> Scenario {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(scenario.seed);
     for node in 0..SEAT_COUNT {
         for delay_ms in (0..SURGE_START_MS + SURGE_DURATION_MS).step_by(1000) {
-            limit_cpu(&mut scenario, node, random.random_range(0..=25), delay_ms, 1000);
+            withhold_cores(&mut scenario, node, random.random_range(0..=25), delay_ms, 1000);
         }
     }
     scenario
@@ -66,20 +67,21 @@ fn add_noise(mut scenario: Scenario) -> Scenario {
 /// Takes 1.7 cores from one seat throughout, so that backups propose. The next seat loses them for 1.4 s in every 2.5 s.
 fn add_withheld_cores(mut scenario: Scenario) -> Scenario {
     let (seed, node) = (scenario.seed, scenario.seed as usize % SEAT_COUNT);
-    limit_cpu(&mut scenario, node, 42, 0, SURGE_START_MS + SURGE_DURATION_MS);
+    withhold_cores(&mut scenario, node, 42, 0, SURGE_START_MS + SURGE_DURATION_MS);
     for index in 0..8 {
         let delay_ms = index * 2500 + (seed * 7919 + index * 104_729) % 1000;
-        limit_cpu(&mut scenario, (node + 1) % SEAT_COUNT, 42, delay_ms, 1400);
+        withhold_cores(&mut scenario, (node + 1) % SEAT_COUNT, 42, delay_ms, 1400);
     }
     scenario
 }
 
-/// Returns the p50, the p99 and the number of refusals, or the violation.
+/// Returns the p50, the p99, the number of refusals and the thousands of real transfers in the surge's smallest block, or
+/// the violation.
 fn measure_scenario(scenario: &Scenario) -> Result<[u64; 4], String> {
-    let is_printed = std::env::var("LOG").ok() == Some(scenario.seed.to_string());
     let mut weights = Vec::new();
+    let is_logged = std::env::var("LOGGED_SEED").is_ok_and(|text| text == scenario.seed.to_string());
     let mut write_line = |line: &str| {
-        if is_printed {
+        if is_logged {
             println!("{line}");
         }
         if let Some((_, weight)) = line.split_once(" builds ").and_then(|(_, text)| text.rsplit_once(' ')) {

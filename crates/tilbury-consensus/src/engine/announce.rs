@@ -102,7 +102,7 @@ impl Consensus {
     }
 
     /// Returns whether this node will propose as soon as the round of `rounds` starts.
-    fn is_first_seat(&self, rounds: &Rounds) -> bool {
+    pub(super) fn is_first_seat(&self, rounds: &Rounds) -> bool {
         let term = rounds.get_id().term;
         let Some(own_seat) = self.terms.get_set(term).own_seat.filter(|_| self.signer.can_sign(term)) else {
             return false;

@@ -26,12 +26,18 @@ fn find_verified_block(claim: &Claim) -> Option<BlockId> {
 impl Consensus {
     /// Waives the signature checks that are still outstanding for blocks with a verified attestation and a child.
     ///
-    /// Until the child is built, a late vote still counts towards the seat's fees, and its commit vote is still useful.
+    /// Until the child is built, a late vote still counts towards the seat's fees, and its commit vote is still useful. The
+    /// next proposer does not wait for that, because the whole network waits for its first part.
     pub(super) fn skip_attested_signatures(&mut self) {
         let parents: BTreeSet<BlockId> = self.tree.iter().map(Entry::get_parent).collect();
         let held_claims = self.votes.iterate_attestations().map(|(_, quorum)| &quorum.claim);
         let verified_blocks = held_claims.chain(self.pending.iterate_claims()).filter_map(find_verified_block);
-        for block in verified_blocks.filter(|block| parents.contains(block)) {
+        let is_awaited = |block: &BlockId| {
+            parents.contains(block)
+                || (self.tree.find_entry(*block).is_some_and(Entry::is_executing)
+                    && self.is_first_seat(&self.rounds.predict_next_round(*block)))
+        };
+        for block in Vec::from_iter(verified_blocks.filter(is_awaited)) {
             if self.tree.skip_signatures(block) {
                 self.effects.push(Effect::SkipSignatures(block.hash));
             }

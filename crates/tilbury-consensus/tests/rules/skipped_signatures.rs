@@ -86,6 +86,25 @@ fn a_late_validator_still_verifies_and_votes_while_the_block_has_no_child() {
 }
 
 #[test]
+fn the_next_proposer_skips_an_attested_block_without_a_child_and_keeps_its_turn() {
+    // Seat 0 is first in round 7.
+    let chain = build_chain(SEAT_COUNT - 1);
+    let block = chain[SEAT_COUNT - 1].edit_block(|block| block.body.batch_digests.push(Hash::ZERO));
+    let mut node = TestNode::new(0);
+    node.follow_chain(&chain[..SEAT_COUNT - 1]);
+    node.is_held = |input| matches!(input, Input::BlockExecuted { .. });
+    node.decide_block(&block);
+    node.submit_input(Input::BatchesAvailable(block.get_id().hash));
+    let mut validator = SlowValidator { node, child: block.build_child(0, &[]), block };
+    assert_eq!(validator.count_skips(), 0);
+    validator.node.send_quorum(validator.block.to_attestation());
+    assert_eq!(validator.count_skips(), 1);
+    validator.finish_execution(true);
+    assert!(validator.node.has_effect(|effect| matches!(effect, Effect::PrepareBlock { .. })));
+    assert!(!validator.node.get_status().is_yielding);
+}
+
+#[test]
 fn a_skipped_block_becomes_final_without_a_vote_for_it() {
     let mut validator = SlowValidator::skip_block();
     validator.node.send_quorum(validator.child.to_attestation());

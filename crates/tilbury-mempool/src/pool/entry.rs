@@ -43,6 +43,8 @@ pub(crate) enum RelayStatus {
 pub(crate) struct PooledBatch {
     pub(crate) batch: Arc<Batch>,
     pub(crate) has_valid_signatures: Option<bool>,
+    /// Whether a third of the stake has verified it. See [`crate::confirmations`].
+    is_confirmed: bool,
     /// The hints that came with it, until a verification job takes them.
     pub(crate) hints: Vec<Hint>,
     /// Whether a running verification job has it.
@@ -65,6 +67,7 @@ impl PooledBatch {
         Self {
             batch,
             has_valid_signatures,
+            is_confirmed: false,
             hints: Vec::new(),
             is_verifying,
             pin_count,
@@ -88,6 +91,22 @@ impl PooledBatch {
     }
 
     pub(crate) fn is_proposable(&self) -> bool {
-        self.has_valid_signatures == Some(true) && self.has_fee_status(FeeStatus::Passed)
+        self.has_valid_signatures.unwrap_or(self.is_confirmed) && self.has_fee_status(FeeStatus::Passed)
+    }
+
+    /// Returns whether it is proposable by this node's own checks.
+    pub(crate) fn is_verified(&self) -> bool {
+        self.has_valid_signatures.is_some() && self.is_proposable()
+    }
+
+    /// Takes the checks of other seats for this node's own. The batch is then verified only once a block names it.
+    pub(crate) fn record_confirmation(&mut self) {
+        // The end of this node's own check is what relays a batch.
+        let is_unchecked =
+            |it: &&mut Pending| it.fee_status == FeeStatus::Unchecked && it.relay_status != RelayStatus::Requested;
+        if let Some(pending) = self.pending.as_mut().filter(is_unchecked) {
+            pending.fee_status = FeeStatus::Passed;
+            self.is_confirmed = true;
+        }
     }
 }

@@ -4,6 +4,7 @@ mod admission;
 mod blocks;
 mod cluster;
 mod compound;
+mod confirmations;
 mod dissemination;
 mod fairness;
 mod floods;
