@@ -233,7 +233,7 @@ fn block_executes_only_the_batches_after_its_prefix_which_stays_hidden_until_the
     follower.finalize(&expected.id.hash).unwrap();
     assert_eq!(
         follower.get_execution_counters(),
-        ExecutionCounters { block_count: 1, weight: 3, hashed_receipt_count: 0 }
+        ExecutionCounters { block_count: 1, weight: 3, hashed_receipt_count: 3 }
     );
 }
 
