@@ -1,6 +1,6 @@
 //! Compound transactions: their weight, their fees in several assets, their idempotency keys and their order.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key, derive_authority_key};
 use tilbury_mempool::{MempoolEffect, MempoolInput, SubmissionId, SubmitError};
@@ -190,8 +190,8 @@ fn transaction_above_a_lowered_block_limit_excludes_no_other_from_a_proposal() {
     assert_eq!(Vec::from_iter(node.select_batches().iter().map(|batch| batch.get_weight())), [2048]);
 }
 
-#[test]
-fn transactions_above_a_lowered_block_limit_leave_the_backlog_until_the_limit_is_raised() {
+/// Returns a gateway with three transactions above a lowered block limit, which `pass_three_slots` has then kept waiting.
+fn lower_block_limit(pass_three_slots: fn(&mut Node)) -> (Node, [BatchEntry; 3]) {
     let mut node = Node::start_with_genesis(&GENESIS, false);
     let oversized = [4000, 3000, 3001].map(|leg_count| sign_legs(1, leg_count));
     let limit_change = to_batch(&[sign_block_limit(2048)]);
@@ -203,15 +203,61 @@ fn transactions_above_a_lowered_block_limit_leave_the_backlog_until_the_limit_is
     node.finalize_head();
     let transfer = sign_legs(2, 1);
     assert_eq!(submit_entry(&mut node, &transfer), Ok(()));
-    // Without this block the three slots would start a recovery, whose window is smaller than these transactions.
-    node.import_block(&[]);
-    node.advance_time(2 * SLOT_MS);
+    pass_three_slots(&mut node);
     let sent_entries = node.take_sent_entries();
     assert_eq!([&transfer, &oversized[1], &oversized[2]].map(|it| sent_entries.contains(it)), [true, false, false]);
+    (node, oversized)
+}
+
+#[test]
+fn transactions_above_a_lowered_block_limit_leave_the_backlog_until_the_limit_is_raised() {
+    let (mut node, oversized) = lower_block_limit(|node| {
+        node.import_block(&[]);
+        node.advance_time(2 * SLOT_MS);
+    });
     set_block_limit(&mut node, 20_000);
     node.advance_time(2 * SLOT_MS);
     let sent_entries = node.take_sent_entries();
     assert_eq!(oversized.map(|entry| sent_entries.contains(&entry)), [true; 3]);
+}
+
+/// Executes and finalizes a block of `batches`, as a node does that follows the chain's head.
+fn follow_block(node: &mut Node, batches: &[Arc<Batch>]) {
+    let (block, executed) = node.build_block(batches, &[]);
+    node.pin_block(&block, batches);
+    node.head = executed.id;
+    node.submit_input(MempoolInput::Executed { executed, busy_us: 1 });
+    node.finalize_head();
+}
+
+#[test]
+fn transactions_above_a_lowered_block_limit_pass_a_smaller_recovery_window_once_the_limit_is_raised() {
+    let (mut node, oversized) = lower_block_limit(|node| node.advance_time(3 * SLOT_MS));
+    set_block_limit(&mut node, 20_000);
+    assert_eq!(node.mempool.get_metrics().block_limit, 1024);
+    node.advance_time(SLOT_MS / 4);
+    let first_batches = node.take_sent_batches();
+    let is_sent = |entry: &&BatchEntry| first_batches.iter().any(|batch| batch.get_entries().contains(entry));
+    assert_eq!(oversized.iter().filter(is_sent).count(), 1, "one transaction must leave, and fill the window");
+    follow_block(&mut node, &first_batches);
+    node.advance_time(SLOT_MS / 4);
+    let sent_entries = Vec::from_iter(
+        first_batches.iter().chain(&node.take_sent_batches()).flat_map(|batch| batch.get_entries().to_vec()),
+    );
+    assert_eq!(oversized.map(|entry| sent_entries.contains(&entry)), [true; 3]);
+}
+
+#[test]
+fn transaction_above_the_recovery_window_is_proposed_after_one_timely_block() {
+    let mut node = Node::start_with_genesis(&GENESIS, true);
+    node.advance_time(5 * SLOT_MS);
+    let batch = to_batch(&[sign_legs(1, 4000)]);
+    node.receive_batch(4, &batch);
+    node.import_block(&[]);
+    assert_eq!((node.mempool.get_metrics().block_limit, node.select_batches().len()), (1024, 0));
+    follow_block(&mut node, &[]);
+    assert_eq!(node.mempool.get_metrics().block_limit, 2048);
+    assert!(node.select_batches() == [batch]);
 }
 
 #[test]
