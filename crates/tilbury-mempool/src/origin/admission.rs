@@ -31,6 +31,8 @@ impl Origin {
         let mut allowance = self.measure_allowance(environment, pool, capacity);
         if entries.iter().map(|entry| entry.as_bytes().len()).sum::<usize>() > SMALL_SUBMISSION_SIZE {
             allowance.add_unverified(&self.submissions.unverified_weights);
+        } else {
+            allowance.extend_for_small_submission();
         }
         let view = environment.get_view();
         self.gate.usage.warm_senders(entries.iter().map(BatchEntry::get_sender));

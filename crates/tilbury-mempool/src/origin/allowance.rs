@@ -6,7 +6,7 @@
 //! within the factor of two between ranks.
 
 use super::Origin;
-use super::rank::{Rank, RankSet, RankTotals};
+use super::rank::{MAX_SMALL_USAGE, Rank, RankSet, RankTotals};
 use crate::capacity::Capacity;
 use crate::environment::Environment;
 use crate::pool::BatchPool;
@@ -19,6 +19,7 @@ const MIN_RETRY_DELAY_PERCENT: usize = 25;
 const MAX_RETRY_DELAY_PERCENT: usize = 400;
 
 /// The room for new transactions.
+#[derive(Clone)]
 pub(super) struct Allowance {
     /// The weight that the backlog's limit leaves for any sender. It is negative if the backlog exceeds that limit.
     free_weight: isize,
@@ -26,12 +27,14 @@ pub(super) struct Allowance {
     preceding_weights: RankTotals,
     /// The limit of their sum, for a rank and the lower ones.
     queue_limit: usize,
+    /// The ranks up to this one have [`VERIFIED_LIMIT_FACTOR`] times that limit.
+    max_extended_rank: Option<Rank>,
 }
 
 impl Allowance {
     /// Takes the room for a transaction with `rank` and `weight`, and returns whether there was any.
     pub(super) fn take_room(&mut self, rank: Rank, weight: usize) -> bool {
-        let has_room = self.free_weight > 0 || self.preceding_weights.sum_competitors(rank) < self.queue_limit;
+        let has_room = self.free_weight > 0 || self.preceding_weights.sum_competitors(rank) < self.get_limit(rank);
         if has_room {
             self.free_weight -= weight as isize;
             self.preceding_weights.0[rank.0] += weight;
@@ -47,11 +50,25 @@ impl Allowance {
 
     /// Raises the queue's limit for transactions whose signatures are verified already.
     pub(super) fn extend_for_verified(&mut self) {
-        self.queue_limit *= VERIFIED_LIMIT_FACTOR;
+        self.max_extended_rank = Some(Rank::HIGHEST);
+    }
+
+    /// Raises it for the small senders of a small submission. Large submissions stop at the lower limit, so a flood of
+    /// them leaves room even to a sender of its own rank.
+    pub(super) fn extend_for_small_submission(&mut self) {
+        self.max_extended_rank = Some(Rank::from_usage(MAX_SMALL_USAGE));
+    }
+
+    fn get_limit(&self, rank: Rank) -> usize {
+        self.queue_limit * if Some(rank) <= self.max_extended_rank { VERIFIED_LIMIT_FACTOR } else { 1 }
     }
 
     fn find_admitted_ranks(&self) -> RankSet {
-        if self.free_weight > 0 { RankSet::ALL } else { self.preceding_weights.find_ranks_below(self.queue_limit) }
+        if self.free_weight > 0 {
+            RankSet::ALL
+        } else {
+            self.preceding_weights.find_ranks_below(|rank| self.get_limit(rank))
+        }
     }
 }
 
@@ -73,6 +90,7 @@ impl Origin {
             free_weight: self.window.compute_admissible_weight(environment, capacity, delivery_limit, occupancy),
             preceding_weights: *self.queue.get_weights(),
             queue_limit,
+            max_extended_rank: None,
         }
     }
 
@@ -83,7 +101,9 @@ impl Origin {
             ([RankSet::ALL; 2], 0)
         } else {
             let mut allowance = self.measure_allowance(environment, pool, capacity);
-            let small_ranks = allowance.find_admitted_ranks();
+            let mut small_allowance = allowance.clone();
+            small_allowance.extend_for_small_submission();
+            let small_ranks = small_allowance.find_admitted_ranks();
             allowance.add_unverified(&self.submissions.unverified_weights);
             let queue_percent = 100 * self.queue.get_total_weight() / allowance.queue_limit;
             ([allowance.find_admitted_ranks(), small_ranks], queue_percent)

@@ -85,7 +85,7 @@ impl AdmissionGate {
         let max_size = self.max_unanswered_size * if is_small { 2 } else { 1 };
         let unanswered_sizes = RankTotals(self.unanswered_sizes.each_ref().map(|size| size.load(Ordering::Relaxed)));
         // A rank counts only itself and the lower ones, so a large sender cannot use up the CPU of smaller ones.
-        let RankSet(timely_bits) = unanswered_sizes.find_ranks_below(max_size);
+        let RankSet(timely_bits) = unanswered_sizes.find_ranks_below(|_| max_size);
         let admitted_ranks = RankSet(timely_bits & self.admitted_ranks[usize::from(is_small)].load(Ordering::Relaxed));
         self.usage.warm_senders(transactions.clone().map(|(sender, _, _)| sender));
         let mut sizes = RankTotals::default();

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 /// Number of levels of usage. The highest has a usage above 524,288, which is about 44,000 transfers per second.
 const LEVEL_COUNT: usize = 21;
-/// Number of those levels that small senders have. Their usage is at most 16, or about 1.3 transfers per second.
-const SMALL_LEVEL_COUNT: usize = 5;
+/// The highest usage of a small sender. A sender of one transfer per second at random times stays below it.
+pub(crate) const MAX_SMALL_USAGE: usize = 16;
+const SMALL_LEVEL_COUNT: usize = compute_level(MAX_SMALL_USAGE) + 1;
 /// Number of [`Rank`]s.
 pub(crate) const RANK_COUNT: usize = 1 + 2 * LEVEL_COUNT;
 /// The ranks of each class: small senders within their usual rate, idle senders, larger senders within their usual rate,
@@ -27,6 +28,7 @@ const fn compute_level(usage: usize) -> usize {
 }
 
 impl Rank {
+    pub(crate) const HIGHEST: Self = Self(RANK_COUNT - 1);
     /// The rank of a sender without any recent transaction.
     pub(crate) const IDLE: Self = Self(CLASSES[1].start);
 
@@ -84,14 +86,14 @@ impl RankTotals {
         self.0[class.start..=rank.0].iter().sum()
     }
 
-    /// Returns the ranks for which [`Self::sum_competitors`] is below `limit`.
-    pub(crate) fn find_ranks_below(&self, limit: usize) -> RankSet {
+    /// Returns the ranks for which [`Self::sum_competitors`] is below the result of `get_limit`.
+    pub(crate) fn find_ranks_below(&self, get_limit: impl Fn(Rank) -> usize) -> RankSet {
         let mut bits = 0;
         for class in CLASSES {
             let mut sum = 0;
             for index in class {
                 sum += self.0[index];
-                bits |= u64::from(sum < limit) << index;
+                bits |= u64::from(sum < get_limit(Rank(index))) << index;
             }
         }
         RankSet(bits)

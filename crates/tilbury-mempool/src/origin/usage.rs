@@ -17,15 +17,17 @@ use super::rank::Rank;
 
 /// Time between two steps of the decay. It is below a second, so that a sender of one transfer per second has a margin.
 const DECAY_INTERVAL_US: u64 = 750_000;
-/// Number of steps for which a transaction counts: each removes this fraction, and a sender is idle after as many. A
-/// gateway sees other gateways' transactions only once they are final, so this must be several times that delay.
+/// Each step removes this fraction. A gateway sees the other gateways' transactions only once they are final, so a
+/// sender that uses many gateways must be remembered for several times that delay.
 const MEMORY_STEP_COUNT: u32 = 16;
+/// Number of steps without a transaction after which a sender is idle. They cover that delay once.
+const IDLE_STEP_COUNT: u32 = 4;
 /// Number of blocks over which the usual weight is averaged.
 const USUAL_BLOCK_COUNT: f32 = 8.0;
 /// Factor by which a sender may exceed its usual weight before it counts as a cause of the overload.
 const USUAL_TOLERANCE: f32 = 2.0;
-/// The highest weight of a transaction with the rank of an idle sender.
-const MAX_IDLE_WEIGHT: usize = 2;
+/// The highest usage of an idle sender, with its new transaction.
+const MAX_IDLE_USAGE: usize = 2;
 /// Number of cells in which a sender can be stored. They fill a cache line.
 const BUCKET_LENGTH: usize = 4;
 /// The bounds of the number of cells, which is twice the chain's block limit. A cell has 16 bytes.
@@ -93,7 +95,7 @@ impl Cell {
         // The bound keeps the result a normal number, with which arithmetic is fast.
         let usual_factor = (1.0 - 1.0 / USUAL_BLOCK_COUNT).powi(block_count.min(u8::MAX.into()).into());
         Sender {
-            has_recent_use: step_count < MEMORY_STEP_COUNT,
+            has_recent_use: step_count < IDLE_STEP_COUNT,
             accepted_usage: decay_usage(bits as u32 & MAX_USAGE, step_count),
             final_usage: decay_usage((bits >> USAGE_BIT_COUNT) as u32 & MAX_USAGE, step_count),
             usual_weight: f32::from_bits(self.usual_weight_bits.load(Relaxed)) * usual_factor,
@@ -186,10 +188,10 @@ impl UsageTable {
         // Final blocks repeat what this gateway has accepted, so the two are not added. They also report it seconds
         // later, when a sender of one transfer per second is already sending its next one.
         let usage = sender.accepted_usage.max(sender.final_usage.saturating_sub(1)) as usize + weight;
-        if !sender.has_recent_use && usage <= MAX_IDLE_WEIGHT {
-            Rank::IDLE
-        } else if usage as f32 <= sender.usual_weight * self.usage_per_usual_weight {
+        if usage as f32 <= sender.usual_weight * self.usage_per_usual_weight {
             Rank::from_usual_usage(usage)
+        } else if !sender.has_recent_use && usage <= MAX_IDLE_USAGE {
+            Rank::IDLE
         } else {
             Rank::from_usage(usage)
         }
@@ -276,7 +278,7 @@ mod tests {
             table.set_time(second * SECOND_US);
             table.find_rank(&sender, 1)
         };
-        assert_eq!([11, 12].map(find_rank_at), [Rank::from_usage(1), Rank::IDLE]);
+        assert_eq!([2, 3].map(find_rank_at), [Rank::from_usage(1), Rank::IDLE]);
     }
 
     #[test]
