@@ -1,7 +1,5 @@
 //! The worker threads for large blocks. A process that executes only small blocks never starts them.
 
-use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::LazyLock;
 
 use parking_lot::Mutex;
@@ -17,6 +15,8 @@ const MIN_READING_WORK_COUNT: usize = 8192;
 const MIN_DOUBLE_READING_WORK_COUNT: usize = 1 << 22;
 /// Number of items that are prefetched in one loop, so that their cache misses overlap.
 pub(crate) const PREFETCH_GROUP_LENGTH: usize = 64;
+/// Number of iterations by which each stage of prefetching precedes the next one in a loop that also computes.
+pub(crate) const PREFETCH_DISTANCE: usize = 8;
 
 /// Number of times that [`sort_by_key`] halves its items for the threads.
 const SORT_SPLIT_COUNT: usize = 5;
@@ -31,7 +31,8 @@ fn build_pool(name: &'static str, threads_per_core: usize) -> ThreadPool {
     ThreadPool::start(name, threads_per_core * std::thread::available_parallelism().map_or(1, usize::from) - 1)
 }
 
-fn find_pool(work_count: usize) -> Option<&'static ThreadPool> {
+/// Returns the worker threads if they pay for `work_count` transactions or accounts.
+pub(crate) fn find_pool(work_count: usize) -> Option<&'static ThreadPool> {
     (work_count >= MIN_PARALLEL_WORK_COUNT).then(|| &*THREAD_POOL)
 }
 
@@ -47,14 +48,6 @@ pub(crate) fn sort_by_key<T: Send, K: Ord>(items: &mut [T], get_key: impl Fn(&T)
         parts = halves.into_flattened();
     }
     map_tasks(parts, item_count, |part| part.sort_unstable_by_key(&get_key));
-}
-
-/// Divides `0..part_count`, a power of two, into the ranges of the tasks for `item_count` evenly spread items. A task per
-/// part would cost more than the items of a small job, and a longer task would keep the other threads waiting.
-pub(crate) fn split_range(part_count: usize, item_count: usize) -> impl ExactSizeIterator<Item = Range<usize>> {
-    let task_count = item_count.div_ceil(WORK_COUNT_PER_THREAD).next_power_of_two().min(part_count);
-    let length = part_count / task_count;
-    (0..if item_count > 0 { task_count } else { 0 }).map(move |index| index * length..(index + 1) * length)
 }
 
 /// Runs `tasks` as [`map_tasks`] does. The longest ones should come first.
@@ -108,47 +101,11 @@ fn map_on_pool<T: Send, U: Send>(
     })
 }
 
-/// Maps `tasks` in order, like [`map_tasks`], but starts each as soon as the iterator has produced it. So the work that
-/// the iterator does on the calling thread overlaps the earlier tasks.
-pub(crate) fn map_produced_tasks<T: Send, U: Send>(
-    tasks: impl ExactSizeIterator<Item = T>,
-    work_count: usize,
-    run_task: impl Fn(T) -> U + Send + Sync,
-) -> Vec<U> {
-    let Some(pool) = find_pool(work_count) else { return tasks.map(run_task).collect() };
-    let task_count = tasks.len();
-    fill_results(task_count, |results| {
-        let queue = Mutex::new(VecDeque::<(T, &mut Option<U>)>::new());
-        let drain_queue = || {
-            for (task, result) in std::iter::from_fn(|| queue.lock().pop_front()) {
-                *result = Some(run_task(task));
-            }
-        };
-        pool.run_with_helpers(&drain_queue, |helpers| {
-            for (index, item) in tasks.zip(results).enumerate() {
-                queue.lock().push_back(item);
-                // The calling thread is free for the last task, so it needs no worker.
-                if index + 1 < task_count {
-                    helpers.request_calls(1);
-                }
-            }
-            drain_queue();
-        });
-    })
-}
-
 /// Returns the `task_count` results that `run_tasks` stores.
-fn fill_results<U>(task_count: usize, run_tasks: impl FnOnce(&mut [Option<U>])) -> Vec<U> {
+pub(crate) fn fill_results<U>(task_count: usize, run_tasks: impl FnOnce(&mut [Option<U>])) -> Vec<U> {
     let mut results = Vec::from_iter((0..task_count).map(|_| None));
     run_tasks(&mut results);
     results.into_iter().map(|result| result.expect("every task has run")).collect()
-}
-
-/// Performs the independent `loads` in one short loop, so that their cache misses overlap. Unlike a prefetch
-/// instruction, it needs no `unsafe`.
-#[inline]
-pub(crate) fn warm_cache(loads: impl Iterator<Item = u64>) {
-    std::hint::black_box(loads.fold(0, u64::wrapping_add));
 }
 
 #[cfg(test)]
@@ -169,12 +126,6 @@ mod tests {
             sort_by_key(&mut items, |item| *item);
             assert!(items == expected, "item_count {item_count}");
         }
-    }
-
-    #[test]
-    fn produced_tasks_keep_their_order() {
-        let results = map_produced_tasks(0..100, MIN_PARALLEL_WORK_COUNT, |task| 2 * task);
-        assert_eq!(results, Vec::from_iter((0..200).step_by(2)));
     }
 
     #[test]

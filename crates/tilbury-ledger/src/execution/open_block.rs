@@ -9,25 +9,24 @@ use std::sync::Arc;
 
 use tilbury_types::{Batch, Block, Hash, Header, Operation, STAKING_ASSET};
 
-use super::preparation::prepare_runs;
+use super::preparation::{RunPreparer, split_into_runs};
 use super::receipt_tree::ReceiptTreeBuilder;
 use super::transactions::Executor;
 use super::{CheckedBlock, ExecutedBlock};
 use crate::Receipts;
-use crate::parallel::{map_produced_tasks, run_tasks};
+use crate::pipeline::run_pipeline;
 use crate::receipts::ReceiptRun;
 use crate::state::accounts::WorkingSet;
-use crate::state::entry_set::{BlockLookups, update_sets};
 use crate::state::{State, StateCache};
 
-/// A part reserves memory for the tree and the accounts of this many parts of its own size. So they are copied to larger
+/// A part reserves memory for the tree and the hash tables of this many parts of its own size. So they are copied to larger
 /// allocations before the slot, and seldom by the last part, for which a vote waits.
 const RESERVED_PART_COUNT: usize = 3;
 
 /// A block of which the operations and the first batches are executed.
 ///
-/// Its replay keys and key entries are in lists that it shares with its parent, so it must be finished or reverted before
-/// a sibling executes. Its accounts are copies, which are valid until the account store commits or reverts a block.
+/// Its replay keys and key entries are in lists that it shares with its parent, so it must be finished or dropped before
+/// a sibling executes. No index refers to them yet. Its accounts are copies, which are valid until the account store commits or reverts a block.
 pub(crate) struct OpenBlock {
     /// The header that it was opened with.
     header: Header,
@@ -96,48 +95,39 @@ impl OpenBlock {
     /// add more.
     pub(crate) fn execute_part(&mut self, parent: &State, batches: &[Arc<Batch>]) {
         self.execute_batches(parent, batches, RESERVED_PART_COUNT);
-        // The lookups of the next part find this part's entries only through the indices.
-        update_sets(self.executor.replay.iterate_sets().chain([self.executor.keys.get_set_mut()]));
     }
 
     /// Executes those of `batches` that are not executed yet, and reserves memory for `part_count` such parts.
     fn execute_batches(&mut self, parent: &State, batches: &[Arc<Batch>], part_count: usize) {
         let first_index = self.count_batches();
+        if first_index == batches.len() {
+            return;
+        }
         let executor = &mut self.executor;
-        let prepared = prepare_runs(batches, first_index, executor.time_ms, self.header.get_rules());
-        let (runs, (replay_lookups, key_lookups)): (Vec<_>, (Vec<_>, Vec<_>)) = prepared.into_iter().unzip();
-        let groups: Vec<_> =
-            runs.iter().flat_map(|run| std::iter::once(&run.parties).chain(&run.compound_parties)).collect();
-        let (replay_lookups, key_lookups) = (BlockLookups::new(replay_lookups), BlockLookups::new(key_lookups));
         let weight: usize = batches[first_index..].iter().map(|batch| batch.get_weight()).sum();
-        // The controls of `parent` suffice, because an earlier part has loaded and marked each account that it restricted.
-        let has_controls = |address: &_, prefix| parent.governance.has_controls(address, prefix);
-        let tasks = [
-            executor.accounts.list_loading_tasks(&groups, part_count, has_controls),
-            executor.keys.list_lookup_tasks(&key_lookups),
-            executor.replay.list_lookup_tasks(&replay_lookups),
-        ];
-        run_tasks(tasks.into_iter().flatten(), weight);
-        executor.replay.lookups = replay_lookups;
-        executor.keys.lookups = key_lookups;
         executor.batches.extend_from_slice(&batches[first_index..]);
+        executor.reserve_lookups(weight, part_count);
         self.receipt_tree.expect_leaves(part_count * weight);
-        // The worker threads hash the receipts of a run and free its memory while this thread executes the next ones.
-        let executed_runs = runs.into_iter().enumerate().map(|(run_index, run)| {
-            executor.execute_run(run_index, &run);
+        let stored_accounts = executor.accounts.get_stored_accounts().clone();
+        let preparer = RunPreparer {
+            parent,
+            accounts: stored_accounts.lock_shards(),
+            batches,
+            time_ms: executor.time_ms,
+            rules: self.header.get_rules(),
+        };
+        let execute_run = |mut run| {
+            executor.execute_run(&mut run);
             (run, std::mem::take(&mut executor.receipts))
-        });
-        let receipt_runs = map_produced_tasks(executed_runs.enumerate(), weight, |(index, (_, receipts))| {
-            self.receipt_tree.add_leaves(self.receipt_runs.len() + index, receipts.hash_leaves(batches));
+        };
+        // It also frees the memory of the run.
+        let hash_receipts = |run_index, (_, receipts): (_, ReceiptRun)| {
+            self.receipt_tree.add_leaves(self.receipt_runs.len() + run_index, receipts.hash_leaves(batches));
             receipts
-        });
+        };
+        let runs = split_into_runs(batches, first_index);
+        let receipt_runs = run_pipeline(runs, weight, |range| preparer.prepare_run(range), execute_run, hash_receipts);
         self.receipt_runs.extend(receipt_runs);
-    }
-
-    /// Removes the block's entries from the memory of `parent`.
-    pub(crate) fn revert_block(self, parent: &State) {
-        self.executor.replay.finish_block(self.executor.time_ms).revert_block(&parent.replay);
-        self.executor.keys.finish_block().revert_block(&parent.keys);
     }
 
     /// Executes the rest of `checked`, of which this block is a prefix, and computes its header's receipts root.

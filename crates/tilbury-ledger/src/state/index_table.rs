@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tilbury_parallel::{PrefetchList, prefetch_values};
+use tilbury_parallel::{PrefetchList, prefetch_value, prefetch_values};
 
 use crate::parallel::PREFETCH_GROUP_LENGTH;
 
@@ -43,10 +43,31 @@ impl IndexTable {
         let slots = (0..=capacity * 3 / 2).map(|_| AtomicU32::new(0)).collect();
         let table = Self { slots, index_mask: ((capacity + 1).next_power_of_two() - 1) as u32 };
         for (first_index, group) in (0..).step_by(PREFETCH_GROUP_LENGTH).zip(hashes.chunks(PREFETCH_GROUP_LENGTH)) {
-            table.prefetch_slots(group.iter().copied());
+            prefetch_values(group.iter().map(|hash| &table.slots[table.get_first_position(*hash)]));
             (first_index..).zip(group).for_each(|(index, hash)| table.push_index(index, *hash));
         }
         table
+    }
+
+    /// Returns the number of indices that the table can hold.
+    pub(crate) fn get_capacity(&self) -> usize {
+        self.slots.len().saturating_sub(1) * 2 / 3
+    }
+
+    /// Makes room for `additional_count` indices after those of `hashes`, which the table holds. If that takes a new
+    /// table, it is for `growth_factor` times as many, and at least twice as large.
+    #[inline]
+    pub(crate) fn reserve_indices(
+        &mut self,
+        hashes: impl ExactSizeIterator<Item = u64>,
+        additional_count: usize,
+        growth_factor: usize,
+    ) {
+        if hashes.len() + additional_count > self.get_capacity() {
+            let capacity = (hashes.len() + growth_factor * additional_count).max(2 * self.get_capacity());
+            // `get_capacity` rounds an odd capacity down.
+            *self = Self::new(capacity.next_multiple_of(2), &Vec::from_iter(hashes));
+        }
     }
 
     #[inline]
@@ -69,10 +90,16 @@ impl IndexTable {
         slots.for_each(|slot| prefetches.push_value(slot));
     }
 
-    /// Starts loading the first slot of each of `hashes`.
+    /// Starts loading the first slot of `hash`.
     #[inline]
-    pub(crate) fn prefetch_slots(&self, hashes: impl Iterator<Item = u64>) {
-        prefetch_values(hashes.filter_map(|hash| self.slots.get(self.get_first_position(hash))));
+    pub(crate) fn prefetch_slot(&self, hash: u64) {
+        self.slots.get(self.get_first_position(hash)).into_iter().for_each(prefetch_value);
+    }
+
+    /// Returns the index that most likely has `hash`.
+    #[inline]
+    pub(crate) fn guess_index(&self, hash: u64) -> Option<u32> {
+        self.find_index(hash, |_| true)
     }
 
     /// Returns the first index with `hash` for which `is_match` holds.

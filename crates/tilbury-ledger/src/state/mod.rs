@@ -7,6 +7,7 @@ pub(crate) mod entry_set;
 pub(crate) mod finalized;
 pub(crate) mod index_table;
 pub(crate) mod key_table;
+mod paged_list;
 pub(crate) mod replay;
 pub(crate) mod snapshot;
 pub(crate) mod snapshot_reader;

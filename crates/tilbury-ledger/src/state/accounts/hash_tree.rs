@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 use tilbury_types::Hash;
 
 use super::capacity::drop_oldest;
-use super::paged_list::PagedList;
 use super::path::LeafKey;
+use crate::state::paged_list::PagedList;
 
 /// Longer buckets trade hashing for memory: see `journal/account-memory.md`.
 pub(super) const MAX_BUCKET_LENGTH: usize = 3;

@@ -3,10 +3,10 @@
 //! A block executes on a [`WorkingSet`]. Committing it stores and hashes the changes, one task per shard, and yields an
 //! [`AccountsVersion`]. The hashes are those of the binary tree of [`tilbury_types::state`].
 
+mod account_reader;
 mod capacity;
 mod hash_tree;
 mod lookups;
-mod paged_list;
 mod path;
 mod rows;
 mod shard;
@@ -25,6 +25,8 @@ use std::sync::Arc;
 
 use tilbury_types::Hash;
 
+use self::account_reader::StoredAccounts;
+pub(crate) use self::account_reader::{AccountReader, CopiedAccounts};
 use self::capacity::compute_margin;
 pub use self::path::ShortPath;
 pub(crate) use self::path::{PathPrefix, SHARD_COUNT, compute_path_prefixes};
@@ -33,8 +35,7 @@ pub(crate) use self::shard_loader::{LoadedShard, ShardLoader};
 pub use self::short_paths::AccountCutoff;
 pub(crate) use self::tree_builder::UnorderedLeaves;
 pub(crate) use self::version::AccountsVersion;
-use self::working_set::WorkingShard;
-pub(crate) use self::working_set::{AccountIndex, AddressGroup, WorkingSet};
+pub(crate) use self::working_set::{AccountIndex, WorkingSet};
 use crate::parallel::{map_reading_tasks, map_tasks};
 use crate::state::tree::TreeDigest;
 
@@ -84,7 +85,7 @@ impl AccountStore {
 
     /// Returns an empty write buffer over the newest version. It is valid until the next commit or revert.
     pub(crate) fn create_working_set(&self) -> WorkingSet {
-        WorkingSet::new(Arc::clone(&self.get_newest().store))
+        WorkingSet::new(StoredAccounts(Arc::clone(&self.get_newest().store)))
     }
 
     /// Stores the modified accounts of `changes`, and returns the newest version.
@@ -93,18 +94,20 @@ impl AccountStore {
     }
 
     /// As [`Self::commit_changes`], in a series of `backlog_count` more blocks. Their total work can justify the worker threads.
-    pub(crate) fn commit_with_backlog(&mut self, changes: WorkingSet, backlog_count: usize) -> Arc<AccountsVersion> {
+    pub(crate) fn commit_with_backlog(
+        &mut self,
+        mut changes: WorkingSet,
+        backlog_count: usize,
+    ) -> Arc<AccountsVersion> {
         while self.versions.len() > 1 && Arc::strong_count(&self.versions[0]) == 1 {
             self.versions.pop_front();
         }
-        let account_count: usize = changes.shards.iter().map(|shard| shard.accounts.len()).sum();
-        let (oldest, work_count) = (&self.versions[0], account_count * (1 + backlog_count));
-        let shards = Vec::from(changes.shards as Box<[WorkingShard]>).into_iter();
-        let tasks = shards.filter(|shard: &WorkingShard| shard.accounts.iter().any(|working| working.is_modified));
-        let results = map_tasks(tasks, work_count, |shard| {
-            let index = shard.shard_index;
-            (index, oldest.store[index].commit_changes(shard, oldest.shards[index]))
+        let (oldest, work_count) = (&self.versions[0], changes.count_accounts() * (1 + backlog_count));
+        let tasks = changes.group_by_shard().into_iter().enumerate().filter(|(_, accounts)| !accounts.is_empty());
+        let results = map_tasks(tasks, work_count, |(index, accounts)| {
+            Some((index, oldest.store[index].commit_changes(index, accounts, oldest.shards[index])?))
         });
+        let results = Vec::from_iter(results.into_iter().flatten());
         if !results.is_empty() {
             let mut version = Arc::clone(self.get_newest());
             Arc::make_mut(&mut version).update_shards(results);

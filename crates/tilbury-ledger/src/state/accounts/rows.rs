@@ -6,10 +6,10 @@ use tilbury_parallel::{PrefetchList, prefetch_values};
 use tilbury_types::Address;
 
 use super::capacity::drop_oldest;
-use super::paged_list::PagedList;
 use super::path::{LeafKey, PathPrefix, compute_path_prefixes};
 use crate::account::{Account, Record};
 use crate::state::index_table::IndexTable;
+use crate::state::paged_list::PagedList;
 
 /// An account in one cache line. It keeps its index until the block that created it is reverted.
 #[derive(Clone, Debug)]
@@ -70,7 +70,7 @@ impl Rows {
     /// Returns the row that most likely has `prefix`, without reading it.
     #[inline]
     pub(super) fn guess_row(&self, prefix: PathPrefix) -> Option<u32> {
-        self.row_indices.find_index(prefix.compute_table_hash(), |_| true)
+        self.row_indices.guess_index(prefix.compute_table_hash())
     }
 
     /// Iterates over those of the first `row_count` rows that can have the short path of `prefix`, without reading them.

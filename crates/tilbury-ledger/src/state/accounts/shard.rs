@@ -4,19 +4,19 @@
 //! rows of one block to be stored, and never for hashing. The lock of the tree is always taken first.
 
 use parking_lot::{Mutex, RwLock};
-use tilbury_parallel::{PrefetchList, prefetch_slice};
+use tilbury_parallel::{PrefetchList, prefetch_values};
 use tilbury_types::state::compute_account_path;
 use tilbury_types::{Domain, Hash, MessageList};
 
+use super::account_reader::NEW_ROW;
 use super::capacity::compute_margin;
 use super::hash_tree::{HashTree, TreeVersion};
 use super::path::{LeafKey, sort_keys};
 use super::rows::{Rows, RowsVersion};
 use super::tree_reader::TreeReader;
 use super::tree_update::LeafSource;
-use super::working_set::{NEW_ROW, WorkingShard};
+use super::working_set::WorkingShard;
 use crate::account::{Account, encode_leaf};
-use crate::parallel::warm_cache;
 use crate::state::index_table::IndexTable;
 use crate::state::tree::Leaf;
 
@@ -108,26 +108,34 @@ impl Shard {
         }
     }
 
-    /// Stores the modified accounts of `changes`, and returns the new version with its hash.
+    /// Stores the modified accounts of `changes`. Returns the new version with its hash, unless none is modified.
     ///
     /// Versions before `oldest` become unreadable.
-    pub(super) fn commit_changes(&self, changes: WorkingShard, oldest: ShardVersion) -> (ShardVersion, Hash) {
-        prefetch_slice(&changes.accounts);
-        prefetch_slice(&changes.prefixes);
-        let iterate_modified = || changes.accounts.iter().filter(|working| working.is_modified);
-        let new_count = iterate_modified().filter(|working| working.row_index == NEW_ROW).count();
-        self.reserve_rows(changes.shard_index, new_count);
+    pub(super) fn commit_changes(
+        &self,
+        shard_index: usize,
+        mut changes: WorkingShard,
+        oldest: ShardVersion,
+    ) -> Option<(ShardVersion, Hash)> {
+        prefetch_values(changes.iter().map(|(working, _)| &**working));
+        changes.retain(|(working, _)| working.is_modified);
+        if changes.is_empty() {
+            return None;
+        }
+        self.reserve_rows(shard_index, changes.iter().filter(|(working, _)| working.row_index == NEW_ROW).count());
 
         let (mut tree, mut rows) = (self.tree.lock(), self.rows.write());
         rows.release_before(oldest.rows);
-        rows.prefetch_rows(iterate_modified().map(|working| working.row_index));
-        let mut keys = Vec::with_capacity(changes.accounts.len());
-        for (working, prefix) in changes.accounts.into_iter().zip(changes.prefixes).filter(|it| it.0.is_modified) {
+        rows.prefetch_rows(changes.iter().map(|(working, _)| working.row_index));
+        let mut keys = Vec::with_capacity(changes.len());
+        for (working, prefix) in changes {
             let key = prefix.to_leaf_key(working.row_index);
+            let empty_account = Account::new(working.account.address);
+            let account = std::mem::replace(&mut working.account, empty_account);
             keys.push(if working.row_index == NEW_ROW {
-                rows.push_row(working.account, key.get_path_bits())
+                rows.push_row(account, key.get_path_bits())
             } else {
-                rows.replace_record(working.row_index, working.account.record);
+                rows.replace_record(working.row_index, account.record);
                 key
             });
         }
@@ -137,7 +145,7 @@ impl Shard {
         sort_keys(&mut keys, |leaf| source.compute_path(leaf));
         tree.release_before(oldest.tree);
         let hash = tree.update_leaves(&keys, source.version.row_count, &source);
-        (ShardVersion { rows: source.version, tree: tree.get_version() }, hash)
+        Some((ShardVersion { rows: source.version, tree: tree.get_version() }, hash))
     }
 
     /// Restores `version`, and returns its hash.

@@ -7,7 +7,7 @@ use std::ops::{Index, IndexMut};
 const PAGE_SIZE: usize = if cfg!(test) { 256 } else { 252 << 10 };
 
 #[derive(Clone, Debug)]
-pub(super) struct PagedList<T> {
+pub(crate) struct PagedList<T> {
     pages: Vec<Vec<T>>,
     length: usize,
 }
@@ -22,17 +22,17 @@ impl<T> PagedList<T> {
     const PAGE_LENGTH: usize = PAGE_SIZE / size_of::<T>();
 
     #[inline]
-    pub(super) fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.length
     }
 
     #[inline]
-    pub(super) fn get(&self, index: usize) -> Option<&T> {
+    pub(crate) fn get(&self, index: usize) -> Option<&T> {
         self.pages.get(index / Self::PAGE_LENGTH)?.get(index % Self::PAGE_LENGTH)
     }
 
     #[inline]
-    pub(super) fn push(&mut self, item: T) -> &mut T {
+    pub(crate) fn push(&mut self, item: T) -> &mut T {
         let page_index = self.length / Self::PAGE_LENGTH;
         if page_index == self.pages.len() {
             self.pages.push(Vec::with_capacity(self.length.min(Self::PAGE_LENGTH)));
@@ -41,8 +41,12 @@ impl<T> PagedList<T> {
         self.pages[page_index].push_mut(item)
     }
 
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.pages.iter_mut().flatten()
+    }
+
     /// Keeps the first `length` items, which exist.
-    pub(super) fn truncate(&mut self, length: usize) {
+    pub(crate) fn truncate(&mut self, length: usize) {
         self.pages.truncate(length / Self::PAGE_LENGTH + 1);
         if let Some(page) = self.pages.get_mut(length / Self::PAGE_LENGTH) {
             page.truncate(length % Self::PAGE_LENGTH);
