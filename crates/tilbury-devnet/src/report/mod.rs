@@ -35,7 +35,7 @@ pub use self::transfers::{RecipientFigures, TransferFigures, WindowFigures};
 use crate::files::{FORMAT_VERSION, write_json};
 use crate::histogram::{DurationHistogram, Quantiles};
 use crate::label::TransferClass;
-use crate::plan::{ClusterOptions, Plan, WorkloadOptions};
+use crate::plan::{ClusterOptions, FaultAction, Plan, WorkloadOptions};
 use crate::results::{Promise, Violation, Violations};
 
 /// A p99 of the harness's own delays above this is reported as a bottleneck.
@@ -111,6 +111,8 @@ pub struct Report {
     pub reconnect_ms: Option<Quantiles>,
     /// From the latest fault until a disconnected terminal had verified an audit or a payment again.
     pub failover_ms: Option<Quantiles>,
+    /// The same for the failovers whose latest fault has killed a process. A slow link can close a connection long after its fault.
+    pub failover_after_kill_ms: Option<Quantiles>,
     /// The phases of `--rate-schedule`.
     pub phases: Vec<PhaseFigures>,
     /// The executed faults.
@@ -224,7 +226,8 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf], missing_shards: Missin
         without_terminal: payers::describe_transfers_without_terminal(plan, measurements),
         status_queries: payers::describe_status_queries(measurements),
         reconnect_ms: compute_reconnect_time(plan, measurements),
-        failover_ms: compute_failover_time(measurements),
+        failover_ms: compute_failover_time(measurements, |_| true),
+        failover_after_kill_ms: compute_failover_time(measurements, |action| action == FaultAction::Kill),
         phases: phases::list_phases(plan, &windows),
         faults: faults::list_faults(measurements, &windows),
         restarts: chain::list_restarts(measurements),
@@ -263,10 +266,14 @@ fn compute_harness_figures(Measurements { loads, fleets, nodes, parameters, .. }
     }
 }
 
-fn compute_failover_time(Measurements { fleets, faults, .. }: &Measurements) -> Option<Quantiles> {
+fn compute_failover_time(
+    Measurements { fleets, faults, .. }: &Measurements,
+    is_cause: fn(FaultAction) -> bool,
+) -> Option<Quantiles> {
     let mut total = DurationHistogram::default();
     for (time_ms, count) in fleets.iter().flat_map(|fleet| &fleet.failover_counts) {
-        if let Some(fault) = faults.iter().rfind(|fault| fault.time_us <= time_ms * 1000) {
+        let latest_fault = faults.iter().rfind(|fault| fault.time_us <= time_ms * 1000);
+        if let Some(fault) = latest_fault.filter(|fault| is_cause(fault.action)) {
             total.record_intervals(fault.time_us, time_ms * 1000, *count);
         }
     }

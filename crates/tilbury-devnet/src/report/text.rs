@@ -123,6 +123,7 @@ impl Report {
         }));
         rows.extend(self.reconnect_ms.map(|reconnect_ms| ("reconnection", reconnect_ms.to_string())));
         rows.extend(self.failover_ms.map(|failover_ms| ("terminal failover", failover_ms.to_string())));
+        rows.extend(self.failover_after_kill_ms.map(|failover_ms| ("  after a kill", failover_ms.to_string())));
         rows.extend(self.faults.iter().take(MAX_LISTED_COUNT).map(|fault| ("fault", fault.to_string())));
         rows.extend(self.list_recovery_rows());
         rows.extend(self.warnings.iter().take(MAX_LISTED_COUNT).map(|warning| ("warning", warning.clone())));
