@@ -172,7 +172,7 @@ impl Fetcher {
         let requested_digests = BTreeSet::from_iter(unexpired.flat_map(|request| &request.exclusive_digests).copied());
         let digests = Vec::from_iter(fetch.missing_digests.difference(&requested_digests).copied());
         let max_count = if is_congested { max_count.min(digests.len()) } else { max_count };
-        let peers = fetch.order.take_peers(&candidates, max_count, self.tie_breaker);
+        let peers = fetch.order.take_peers(&self.peers, &candidates, max_count, self.tie_breaker);
         let get_response_time_us = |peer: &PeerInfo| self.now_us + peer.round_trip_us.unwrap_or(DEFAULT_ROUND_TRIP_US);
         let Some(response_time_us) = peers.iter().map(get_response_time_us).max() else { return Vec::new() };
         fetch.failed_attempt_count += 1;

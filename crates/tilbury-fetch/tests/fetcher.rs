@@ -117,6 +117,42 @@ fn nearest_peers_are_asked_in_turn_while_a_distant_holder_answers_although_all_a
     assert_eq!(harness.now_us, 30_000);
 }
 
+/// The node is in Sao Paulo. The proposer's region has lost its bandwidth, and its relays have reached only the most distant
+/// region. Each region has nine seats.
+#[test]
+fn silent_region_does_not_keep_a_fetch_from_the_more_distant_ones() {
+    const ROUND_TRIPS_US: [u64; 5] = [2_000, 115_000, 185_000, 300_000, 325_000];
+    let (silent_region, holding_region) = (1, 3);
+    let get_region = |peer_index: u8| usize::from(peer_index / 9);
+    let build_peer = |index: u8| PeerInfo {
+        key: NetworkKey([index; 32]),
+        stake: Stake(1),
+        round_trip_us: Some(ROUND_TRIPS_US[get_region(index)]),
+        version: PeerVersion::LATEST,
+    };
+    let mut harness = Harness::new(0);
+    harness.submit_input(FetchInput::Peers((1..45).map(build_peer).collect()));
+    let mut asked_indices = harness.submit_input(build_batch_input(BLOCK_HASH, &[1], 9));
+    // The time of each outstanding response, with its peer.
+    let mut responses = BTreeSet::new();
+    loop {
+        let answering = asked_indices.iter().filter(|index| get_region(**index) != silent_region);
+        responses.extend(answering.map(|index| (harness.now_us + ROUND_TRIPS_US[get_region(*index)], *index)));
+        let deadline_us = harness.fetcher.get_next_deadline_us().unwrap();
+        let Some((time_us, peer_index)) = responses.first().copied().filter(|it| it.0 <= deadline_us) else {
+            asked_indices = harness.run_timer();
+            continue;
+        };
+        responses.pop_first();
+        harness.now_us = time_us;
+        if get_region(peer_index) == holding_region {
+            break;
+        }
+        asked_indices = harness.end_response(peer_index);
+    }
+    assert!(harness.now_us <= 500_000, "the batch arrives after {} us", harness.now_us);
+}
+
 #[test]
 fn immediate_empty_responses_are_retried_with_backoff() {
     let mut harness = Harness::new(1);
