@@ -6,4 +6,4 @@ mod pool;
 mod prefetch;
 
 pub use pool::{Helpers, ThreadPool};
-pub use prefetch::{PrefetchList, prefetch_slice, prefetch_value, prefetch_values};
+pub use prefetch::{PrefetchList, prefetch_slice, prefetch_successors, prefetch_value, prefetch_values};

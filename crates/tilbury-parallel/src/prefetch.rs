@@ -1,6 +1,8 @@
 //! Starts loading memory into the CPU cache, without waiting for it.
 
 const CACHE_LINE_SIZE: usize = 64;
+/// The distance in bytes by which [`prefetch_successors`] is ahead.
+const SUCCESSOR_DISTANCE: usize = 12 * CACHE_LINE_SIZE;
 /// Number of addresses that a [`PrefetchList`] collects.
 const LIST_LENGTH: usize = 128;
 
@@ -8,6 +10,15 @@ const LIST_LENGTH: usize = 128;
 #[inline(always)]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
     prefetch_address(std::ptr::from_ref(value).cast());
+}
+
+/// Starts loading the memory some way after `item`, for a loop that reads or appends the items of a list in order.
+///
+/// The CPU's own prefetcher stops at each page, and loses a list that advances once in hundreds of instructions.
+#[inline(always)]
+pub fn prefetch_successors<T>(item: &T) {
+    let address = std::ptr::from_ref(item).cast::<u8>().wrapping_add(SUCCESSOR_DISTANCE);
+    (0..size_of::<T>()).step_by(CACHE_LINE_SIZE).for_each(|offset| prefetch_address(address.wrapping_add(offset)));
 }
 
 /// Starts loading every cache line of `items`.

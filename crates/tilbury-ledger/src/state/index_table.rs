@@ -96,12 +96,6 @@ impl IndexTable {
         self.slots.get(self.get_first_position(hash)).into_iter().for_each(prefetch_value);
     }
 
-    /// Returns the index that most likely has `hash`.
-    #[inline]
-    pub(crate) fn guess_index(&self, hash: u64) -> Option<u32> {
-        self.find_index(hash, |_| true)
-    }
-
     /// Returns the first index with `hash` for which `is_match` holds.
     #[inline]
     pub(crate) fn find_index(&self, hash: u64, is_match: impl Fn(u32) -> bool) -> Option<u32> {

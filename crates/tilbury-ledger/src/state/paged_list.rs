@@ -3,6 +3,8 @@
 
 use std::ops::{Index, IndexMut};
 
+use tilbury_parallel::prefetch_successors;
+
 /// Size of a page. Only the first one starts smaller. With its header, the allocator rounds it up to 256 KiB.
 const PAGE_SIZE: usize = if cfg!(test) { 256 } else { 252 << 10 };
 
@@ -31,14 +33,21 @@ impl<T> PagedList<T> {
         self.pages.get(index / Self::PAGE_LENGTH)?.get(index % Self::PAGE_LENGTH)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn push(&mut self, item: T) -> &mut T {
         let page_index = self.length / Self::PAGE_LENGTH;
         if page_index == self.pages.len() {
-            self.pages.push(Vec::with_capacity(self.length.min(Self::PAGE_LENGTH)));
+            self.add_page();
         }
         self.length += 1;
-        self.pages[page_index].push_mut(item)
+        let item = self.pages[page_index].push_mut(item);
+        prefetch_successors(item);
+        item
+    }
+
+    #[cold]
+    fn add_page(&mut self) {
+        self.pages.push(Vec::with_capacity(self.length.min(Self::PAGE_LENGTH)));
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {

@@ -29,6 +29,10 @@ pub(crate) struct WorkingAccount {
 }
 
 impl WorkingAccount {
+    /// What remains where a copy has been taken from.
+    pub(super) const EMPTY: Self =
+        Self { account: Account::new(Address([0; 32])), row_index: NEW_ROW, is_modified: false, is_controlled: true };
+
     /// Copies the account of `address` from the `rows` of its shard. It tries `row_index` first, and a guess of
     /// [`NEW_ROW`] is final.
     #[inline]
@@ -60,7 +64,6 @@ impl WorkingAccount {
 }
 
 /// Copies of the stored accounts of a list of addresses. A few accounts can be in it twice.
-#[derive(Default)]
 pub(crate) struct CopiedAccounts {
     pub(super) accounts: Vec<WorkingAccount>,
     /// The path of each of `accounts`.

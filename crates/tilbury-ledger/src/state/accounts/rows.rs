@@ -70,7 +70,7 @@ impl Rows {
     /// Returns the row that most likely has `prefix`, without reading it.
     #[inline]
     pub(super) fn guess_row(&self, prefix: PathPrefix) -> Option<u32> {
-        self.row_indices.guess_index(prefix.compute_table_hash())
+        self.row_indices.find_index(prefix.compute_table_hash(), |_| true)
     }
 
     /// Iterates over those of the first `row_count` rows that can have the short path of `prefix`, without reading them.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tilbury_parallel::prefetch_successors;
 use tilbury_types::{Domain, Hash, Hasher};
 
 use super::Entry;
@@ -105,7 +106,9 @@ impl EntryList {
         if self.pages.get(page_index).is_none_or(|page| page.len() == offset) {
             self.allocate_page(page_index, offset);
         }
-        self.pages[page_index][offset].iter().zip(entry.0).for_each(|(word, value)| word.store(value, Relaxed));
+        let words = &self.pages[page_index][offset];
+        prefetch_successors(words);
+        words.iter().zip(entry.0).for_each(|(word, value)| word.store(value, Relaxed));
         self.length = self.length.checked_add(1).expect("a list has under 2^32 entries");
     }
 
