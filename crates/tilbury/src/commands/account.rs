@@ -62,10 +62,13 @@ To pay with that key, pass it as --key, and the account's address as --account."
     ChangeOver(Box<super::changeover::Arguments>),
 }
 
-fn print_controls(address: Address, gateways: &GatewayArguments, output: Output) -> anyhow::Result<()> {
+fn fetch_controls(address: Address, gateways: &GatewayArguments) -> anyhow::Result<ControlsView> {
     let path = paths::fill_path(paths::ACCOUNT_CONTROLS, address);
-    let view: ControlsView =
-        create_runtime()?.block_on(fetch_claim(gateways.create_pool()?, &path, QueryConfig::default()))?;
+    Ok(create_runtime()?.block_on(fetch_claim(gateways.create_pool()?, &path, QueryConfig::default()))?)
+}
+
+fn print_controls(address: Address, gateways: &GatewayArguments, output: Output) -> anyhow::Result<()> {
+    let view = fetch_controls(address, gateways)?;
     let mut text = format!("{} of these keys must sign:", view.threshold);
     text.extend(view.signers.iter().map(|signer| format!("\n  {signer}")));
     text.extend(view.limited_keys.iter().map(limited_key::describe_key));
@@ -75,6 +78,19 @@ fn print_controls(address: Address, gateways: &GatewayArguments, output: Output)
     output.print_result(&view, text)
 }
 
+fn set_signers(request: &RequestArguments, signers: &SignerSet, output: Output) -> anyhow::Result<()> {
+    let build_action =
+        |_: &_, assets: &_, _| request.build_action(assets, GovernanceAction::SetSigners(signers.clone()));
+    request.sender.execute_checked_action(output, build_action, |_, account| {
+        // The replacement can be urgent, so a missing answer does not stop it.
+        let view = fetch_controls(account, &request.sender.payer.chain.gateways);
+        for key in view.iter().flat_map(|view| &view.limited_keys) {
+            output.print_warning(format_args!("this removes the limited key {}; add it again if it is yours", key.key));
+        }
+        Ok(())
+    })
+}
+
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     match arguments.command {
         Command::Show { address, gateways } => print_controls(address, &gateways, output),
@@ -82,7 +98,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         Command::RemoveKey(arguments) => limited_key::remove_key(&arguments, output),
         Command::ChangeOver(arguments) => super::changeover::change_over(&arguments, output),
         Command::SetSigners { threshold, signers, request } => {
-            request.execute_request(GovernanceAction::SetSigners(SignerSet::new(threshold, signers)?), output)
+            set_signers(&request, &SignerSet::new(threshold, signers)?, output)
         }
     }
 }

@@ -161,7 +161,7 @@ impl RequestArguments {
         self.sender.execute_action(output, |_, assets, _| self.build_action(assets, action.clone()))
     }
 
-    fn build_action(&self, assets: &AssetList, action: GovernanceAction) -> anyhow::Result<Leg> {
+    pub(super) fn build_action(&self, assets: &AssetList, action: GovernanceAction) -> anyhow::Result<Leg> {
         build_request(self.select_fee_asset(assets)?, action)
     }
 

@@ -140,6 +140,14 @@ fn command_pays_with_a_limited_key_and_names_each_limit() {
     wait_until("the gateway shows no limited key", || limited.fetch_limited_keys().is_null());
     sender.assert_refused(&format!("{options} --to TO --amount 1"), "needs 1 of its signers");
     assert_eq!(sender.fetch_balance(), "105.00");
+
+    limited.set_limit("USD:1:1");
+    wait_until("the gateway shows the key", || !limited.fetch_limited_keys().is_null());
+    let set_signers =
+        format!("account set-signers --threshold 1 --signer {} --fee-asset USD --key payer.key", sender.address);
+    let output = sender.workspace.build_command(&sender.format_command(&set_signers)).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(output.status.success() && text.contains("this removes the limited key"), "{text}");
 }
 
 #[test]
