@@ -1,4 +1,4 @@
-//! Input: a chain of version 4, a parent height, then a `Batch`. Signatures are not checked, so every party is adversarial.
+//! Input: a chain of version 4 or later, a parent height, then a `Batch`. Signatures are not checked, so every party is adversarial.
 
 #![no_main]
 
@@ -21,6 +21,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
 
     let (parent, header) = (state.get_header().compute_id(), &child.header);
+    if batch.get_min_version() > header.protocol_version {
+        return;
+    }
     let template = BlockTemplate {
         protocol_version: header.protocol_version,
         parent,

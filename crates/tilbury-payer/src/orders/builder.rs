@@ -54,6 +54,13 @@ impl Payer {
         // A leg has the encoding of its action.
         let action = is_plain.then(|| decode::<Action>(&encode(&first_instruction.legs[0])).ok()).flatten();
         let version = self.get_protocol_version();
+        if matches!(first_instruction.legs[0], Leg::SetLimitedKey(_))
+            && !ProtocolRules::for_version(version).has_limited_keys
+        {
+            return Err(PayError::Refused(format!(
+                "limited keys need protocol version 6, and the chain has version {version}"
+            )));
+        }
         let body = match action {
             Some(action @ (Action::Transfer(_) | Action::Staking(_) | Action::Governance(_))) => TransactionBody {
                 offline_max_fee: compound.max_fees.first().map(|(_, max_fee)| *max_fee),

@@ -173,6 +173,9 @@ fn assert_opens_and_continues(fixture_name: &str) {
     let command = format!("account change-over {options} --confirm-stopped --accept-key-price --accept-history-gap");
     assert_eq!(workspace.run_until_error(&command).1["code"], "unsupported_version");
     assert!(!workspace.get_path("payer.key.changeover").exists());
+    let command =
+        format!("account add-key {merchant} --limit USD:1:1 --until 2100-01-01T00:00Z --fee-asset USD {options}");
+    assert!(workspace.run_failing_command(&command).contains("limited keys need protocol version 6"));
     let journal = EarlierJournal::open(&workspace.get_path("payer.key.journal")).unwrap();
     assert!(journal.contains_batch(&BatchName::Explicit("order-1".into())).unwrap());
     let second = pay_invoice(&workspace, &gateway, merchant, 2, "");

@@ -11,6 +11,7 @@ mod clients;
 mod cluster;
 mod consumers;
 mod fencing;
+mod limited_keys;
 mod outdated_standbys;
 mod payers;
 mod rolling;
