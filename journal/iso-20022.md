@@ -25,7 +25,7 @@ A bank that reads `RJCT` gives the money back to its customer. Schemes answer an
 either, because the same message pays once the directory lists it. So only a stored, final outcome is `RJCT`. An error that a retry can remove is `PDNG`, any other has no `TxSts`, and neither has HTTP status 200.
 
 A message is validated as a whole before anything is sent, so a cut or edited file pays no part. Two transactions with one UETR are refused, because both would be reported as settled. A future settlement date is refused, because
-nothing here waits. The report is sent after nine tenths of the service's timeout, so that one silent receiver hides no other outcome.
+nothing here waits. The first rule accepted any date that had begun anywhere, and so paid tomorrow's payments from 10:00 UTC on. The date now counts in the time zone of `CreDtTm`. The report is sent after nine tenths of the service's timeout, so that one silent receiver hides no other outcome.
 
 ## Elements without a field
 
@@ -78,4 +78,5 @@ These are from a test build, with the chain, the database, five other services a
 
 The receiver's statement looks each credit up in the database, 1,000 at a time and in order, so that the first of two equal transfers is the credit. How much of the difference that is was not measured.
 
-RESEND
+A payment and an exchange that were sent to the other replica 740 s later, after their keys had expired and with a new `CreDtTm`, got the same receipts and paid nothing. That was run once by hand. The check
+repeats its messages at once.

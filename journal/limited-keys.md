@@ -80,11 +80,32 @@ A snapshot's leaf has at most 6,000 bytes. The first design, 8 keys with 8 asset
 
 ## Cost
 
-MEASUREMENTS
+Plain and keyed transfers run no new code. Any other compound transaction finds the limited keys in the record that it reads anyway, and tests an empty list per leg. These are the instructions of `finish_block` under
+Callgrind, for 8 blocks of 10,000 transfers of `ledger_benchmark`, before and after the change. Valgrind has no SHA instructions, which inflates the totals, so read the differences.
+
+| accounts without limited keys | before | difference | with one codegen unit |
+|---|--:|--:|--:|
+| per plain transfer | 27,505 | +33 | +5 |
+| per keyed payment of an invoice | 40,835 | +27 | +4 |
+| per transaction with 2 legs | 80,355 | +224 | +232 |
+| per leg of 100 | 24,874 | -20 | +18 |
+
+The first two differences are in functions whose source has not changed, and shrink with one codegen unit, so they come from inlining. No timed comparison was made, because this machine's noise is far above them.
+
+These are the times of the serial thread for 75,000 keyed payments in one block, each a transaction with a `Multisignature`, in three alternating runs on 4 busy cores ([the patch](patches/limited-key-benchmark.patch)).
+
+| senders | signed by the account's own key | by a limited key |
+|---|--:|--:|
+| 1 | 107 to 138 ms | 195 to 199 ms |
+| 4,000, with 16 keys each | 174 to 231 ms | 326 to 354 ms |
+| 60,000 | 209 to 256 ms | 427 to 554 ms |
+
+So a limited key adds 1 to 4 µs to a transaction, and the service packs up to 1,024 orders into one. The tree of table 5 hashes at each insertion, so writing the record after each transaction would have hashed up to 5 KB and a path
+every time. A chain of 100,000 such transactions per second would need a fast path for them, as keyed transfers have.
 
 ## Tests
 
-The Python checker was written from the specification's structure, with costs in a dictionary by hour, and reproduced every state root of `chain-limited-keys.json` in its first run. Each of twelve mutations of the rules failed its scenario:
+The Python checker keeps its costs in a dictionary by hour, and has the same author. It reproduced every state root of `chain-limited-keys.json` in its first run. Each of twelve mutations of the rules failed its scenario:
 a window of 24 hours, the lost costs above, no costs within or across blocks, uncounted fees, prices and releases, free legs and releases, a key of two parties, payments to itself, and keys that outlast `SetSigners`.
 Without the costs within a block, the two replicas that offer 2,000 USD fail their test too. With them, exactly 1,000.00 USD is paid, on a chain without fees.
 

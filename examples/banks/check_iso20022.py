@@ -102,6 +102,7 @@ class Checks:
             build_transaction("90.00", max_usd="98.99"),
             build_transaction(DEPOSIT + "0"),
         ]
+        transactions[0].cdtr_agt = build_agent(pacs008, "BETADEFF500")
         uetrs = [transaction.pmt_id.uetr for transaction in transactions]
         expected = ["ACSC", "ACSC", "RJCT AC04", "RJCT AM02", "RJCT AM04"]
         content = wrap_message(write_credit_transfers(transactions))
@@ -127,7 +128,7 @@ class Checks:
 
         credit = await self.fetch_received(self.beta, "credit", uetrs[0], "pacs.008.001.08")
         check_equal(list_texts(credit, "Dbtr/Nm"), [DEBTOR_NAME])
-        check_equal(list_texts(credit, "Detail/Value"), ["SHAR", "Quimby Holdings"])
+        check_equal(list_texts(credit, "Detail/Value"), ["BETADEFF500", "SHAR", "Quimby Holdings"])
         return uetrs[:2]
 
     async def check_returns(self, uetr: str) -> None:

@@ -54,7 +54,7 @@ static SERVICE: LazyLock<(Runtime, Client, String, MockGateway)> = LazyLock::new
             timeout,
         };
         tokio::spawn(driver);
-        tokio::spawn(serve_requests(listener, client, config));
+        tokio::spawn(serve_requests(listener, client, config, Default::default()));
         address
     });
     (runtime, Client::builder().no_proxy().build().unwrap(), format!("http://{address}/v1"), gateway)

@@ -151,6 +151,11 @@ impl Bank {
         &self.0.bic
     }
 
+    /// Returns whether the directory lists `bic`.
+    pub fn is_listed(&self, bic: &Bic) -> bool {
+        self.get_peers().find_participant(bic).is_some()
+    }
+
     pub(crate) fn get_chain_id(&self) -> ChainId {
         self.0.source.chain_id
     }

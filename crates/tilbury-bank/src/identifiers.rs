@@ -153,6 +153,18 @@ define_text_field!(
     /// 1 to 140 characters.
     Text140, normalize_text::<140>
 );
+define_text_field!(
+    /// 1 to 2,048 characters.
+    Text2048, normalize_text::<2048>
+);
+
+impl Bic {
+    /// Returns the BIC of the institution, without any branch.
+    #[must_use]
+    pub fn to_institution(&self) -> Self {
+        Self(self.0[..8].into())
+    }
+}
 
 /// The unique end-to-end transaction reference of a payment: any UUID, which its sender chooses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]

@@ -29,7 +29,7 @@ mod url;
 pub use bank::{Bank, BankConfig, SetupError};
 pub use directory::{Directory, DirectoryError, Participant, Role};
 pub use identifiers::{
-    Bic, Country, Date, FieldError, Iban, Phone, Text4, Text16, Text34, Text35, Text70, Text140, Uetr,
+    Bic, Country, Date, FieldError, Iban, Phone, Text4, Text16, Text34, Text35, Text70, Text140, Text2048, Uetr,
 };
 pub use messages::Beneficiary;
 pub use payment::{

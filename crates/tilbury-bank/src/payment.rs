@@ -9,7 +9,9 @@ use tilbury_service::ReasonCode;
 use tilbury_types::TransactionId;
 use utoipa::ToSchema;
 
-use crate::identifiers::{Bic, Country, Date, Iban, Phone, Text4, Text16, Text34, Text35, Text70, Text140, Uetr};
+use crate::identifiers::{
+    Bic, Country, Date, Iban, Phone, Text4, Text16, Text34, Text35, Text70, Text140, Text2048, Uetr,
+};
 
 /// What identifies a customer's account at its institution.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -136,14 +138,14 @@ pub struct Payment {
     pub remittance: Option<Text140>,
     /// Further texts, by their paths in a pacs.008, such as `UltmtDbtr/Nm`. There are at most 100, with 8 KiB in all.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "deserialize_details")]
-    pub details: BTreeMap<Text140, Text140>,
+    pub details: BTreeMap<Text140, Text2048>,
 }
 
 /// Checks that `details` leave room for the rest of a proposal.
 ///
 /// # Errors
 /// Returns the message that names the limits of [`Payment::details`].
-pub fn check_details(details: &BTreeMap<Text140, Text140>) -> Result<(), &'static str> {
+pub fn check_details(details: &BTreeMap<Text140, Text2048>) -> Result<(), &'static str> {
     let size: usize = details.iter().map(|(path, text)| path.as_str().len() + text.as_str().len()).sum();
     let is_valid = details.len() <= 100 && size <= 8 * 1024;
     if is_valid { Ok(()) } else { Err("a payment can have at most 100 further details, with 8 KiB in all") }
@@ -151,7 +153,7 @@ pub fn check_details(details: &BTreeMap<Text140, Text140>) -> Result<(), &'stati
 
 fn deserialize_details<'de, D: serde::Deserializer<'de>>(
     deserializer: D,
-) -> Result<BTreeMap<Text140, Text140>, D::Error> {
+) -> Result<BTreeMap<Text140, Text2048>, D::Error> {
     let details = BTreeMap::deserialize(deserializer)?;
     check_details(&details).map(|()| details).map_err(serde::de::Error::custom)
 }

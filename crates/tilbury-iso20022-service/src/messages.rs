@@ -9,7 +9,7 @@ use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use tilbury_bank::Bank;
+use tilbury_bank::{Bank, Bic, check_details};
 use tilbury_client::get_unix_time_ms;
 use tilbury_iso20022::{
     CreditTransfer, MAX_MESSAGE_SIZE, Message, MessageError, PaymentReturn, ReadContext, TransactionIds,
@@ -105,14 +105,26 @@ fn to_result(error: ServiceError) -> TransactionResult {
     }
 }
 
-async fn send_transfer(bank: &Bank, CreditTransfer { uetr, payment }: CreditTransfer) -> Result<TransactionResult> {
+/// Returns `bic`, or its institution if it is a branch that the directory does not list.
+fn find_participant(bank: &Bank, bic: &Bic) -> Bic {
+    if bank.is_listed(bic) { bic.clone() } else { bic.to_institution() }
+}
+
+async fn send_transfer(bank: &Bank, CreditTransfer { uetr, mut payment }: CreditTransfer) -> Result<TransactionResult> {
+    let participant = find_participant(bank, &payment.creditor_agent);
+    if participant != payment.creditor_agent {
+        let branch = std::mem::replace(&mut payment.creditor_agent, participant);
+        let path = "CdtrAgt/FinInstnId/BICFI".parse().expect("the path is a valid text");
+        payment.details.insert(path, branch.as_str().parse().expect("a BIC is a valid text"));
+        check_details(&payment.details).map_err(ServiceError::from_invalid_input)?;
+    }
     let asset = payment.amount.asset.clone();
     Ok(TransactionResult::Payment(bank.send_payment(uetr, payment).await?, asset))
 }
 
 async fn send_return(bank: &Bank, request: PaymentReturn) -> Result<TransactionResult> {
     let PaymentReturn { ids, debtor_agent, amount, reason } = request;
-    let credit = bank.find_credit(&debtor_agent, ids.uetr).await?;
+    let credit = bank.find_credit(&find_participant(bank, &debtor_agent), ids.uetr).await?;
     let asset = resolve_asset(bank.get_payer(), &amount.asset).await?;
     let units = parse_amount(bank.get_payer(), asset, &amount.value)?;
     if credit.receipt.get_payment().is_none_or(|(transfer, _)| (transfer.asset, transfer.amount) != (asset, units)) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tilbury_bank::{Bic, Exchange, Payment, Text35, Text140, Uetr, check_details};
+use tilbury_bank::{Bic, Exchange, Payment, Text35, Text140, Text2048, Uetr, check_details};
 
 use crate::amount::{UnrepresentableAmount, read_amount};
 use crate::element::Element;
@@ -39,15 +39,15 @@ fn read_exchange(transaction: &Element) -> Result<Option<Exchange>> {
 }
 
 /// Returns every text of `transaction` that was not read, so that the receiver can screen an ultimate debtor too.
-fn read_details(transaction: &Element) -> Result<BTreeMap<Text140, Text140>> {
+fn read_details(transaction: &Element) -> Result<BTreeMap<Text140, Text2048>> {
     for path in TRANSMISSION_PATHS {
         transaction.find_element(path)?.inspect(|element| element.mark_read());
     }
     let mut details = BTreeMap::new();
     transaction.visit_unread_texts(&mut String::new(), &mut |element, path, text| {
         if (path, text.as_str()) != ("ChrgBr", CHARGE_BEARERS[0]) {
-            let [path, text] = [path, &text].map(|it| it.parse().map_err(|error| element.describe_error(error)));
-            details.insert(path?, text?);
+            let describe_error = |error| element.describe_error(error);
+            details.insert(path.parse().map_err(describe_error)?, text.parse().map_err(describe_error)?);
         }
         check_details(&details).map_err(|error| element.describe_error(error))
     })?;
@@ -86,7 +86,7 @@ pub(crate) fn read_transfers<'a>(
     transactions.map(|transaction| Ok((transaction, read_transfer(transaction, context)?))).collect()
 }
 
-fn write_details(writer: &mut DocumentWriter, details: &BTreeMap<Text140, Text140>) {
+fn write_details(writer: &mut DocumentWriter, details: &BTreeMap<Text140, Text2048>) {
     writer.write_group("SplmtryData/Envlp/Details", |writer| {
         for (path, text) in details {
             writer.write_group("Detail", |writer| {

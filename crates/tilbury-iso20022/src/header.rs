@@ -1,21 +1,19 @@
 //! What all messages have in common: the group header, and the IDs of a transaction.
 
 use jiff::civil::Date;
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::Offset;
 use tilbury_bank::{Bic, Payment, Text35, Uetr};
 
 use crate::amount::check_total;
 use crate::element::Element;
 use crate::error::{MessageError, Result};
-use crate::writer::{DocumentWriter, format_date, format_time};
+use crate::writer::{DocumentWriter, format_time, to_timestamp};
 
 /// Maximum number of transactions in a message that is read. One response has the statuses of all.
 pub const MAX_TRANSACTION_COUNT: usize = 1000;
 /// What stands for the value of a mandatory element that has none.
 pub(crate) const NOT_PROVIDED: &str = "NOTPROVIDED";
-/// The time by which the first time zone is ahead of UTC. A date has begun once it has begun there.
-const MAX_ZONE_OFFSET_MS: u64 = 14 * 3_600_000;
-/// The length of a BIC without its branch.
-const INSTITUTION_LENGTH: usize = 8;
 
 /// Who reads a message, and when.
 #[derive(Clone, Copy, Debug)]
@@ -30,18 +28,23 @@ impl ReadContext<'_> {
     /// Checks that `agent` is this institution or one of its branches. The message would otherwise use the wrong account.
     pub(crate) fn check_own_agent(&self, agent: &Element) -> Result<()> {
         let bic: Bic = agent.get_value("FinInstnId/BICFI")?;
-        let is_own = bic.as_str()[..INSTITUTION_LENGTH] == self.bic.as_str()[..INSTITUTION_LENGTH];
+        let is_own = bic.to_institution() == self.bic.to_institution();
         agent.check_condition(is_own, format_args!("it is {bic}, but this is the service of {}", self.bic))
     }
 
-    /// Checks that the `IntrBkSttlmDt` of `parent`, if it has one, is not in the future. Nothing here waits for a date.
-    pub(crate) fn check_settlement_date(&self, parent: &Element) -> Result<()> {
-        let Some(element) = parent.find_element("IntrBkSttlmDt")? else { return Ok(()) };
-        let latest_date = format_date(self.time_ms + MAX_ZONE_OFFSET_MS);
-        let is_due = read_date(element)?.to_string() <= latest_date;
-        element
-            .check_condition(is_due, "it is in the future, and the transaction would settle now; send it on that day")
+    /// Returns the present date in the time zone of the `CreDtTm` of `header`, or in UTC if that names none.
+    fn compute_date(&self, header: &Element) -> Result<Date> {
+        let creation_time = header.find_value::<String>("CreDtTm")?.unwrap_or_default();
+        let offset = Pieces::parse(&creation_time).ok().and_then(|it| it.to_numeric_offset()).unwrap_or(Offset::UTC);
+        Ok(offset.to_datetime(to_timestamp(self.time_ms)).date())
     }
+}
+
+/// Checks that the `IntrBkSttlmDt` of `parent`, if it has one, is not after `present_date`. Nothing here waits for a date.
+fn check_settlement_date(parent: &Element, present_date: Date) -> Result<()> {
+    let Some(element) = parent.find_element("IntrBkSttlmDt")? else { return Ok(()) };
+    let cause = format_args!("it is in the future, because it is {present_date} in the time zone of CreDtTm");
+    element.check_condition(read_date(element)? <= present_date, cause)
 }
 
 /// Returns the `ISODate` in `element`, without any time zone.
@@ -151,6 +154,7 @@ pub(crate) fn list_transactions<'a>(
     for total_name in ["CtrlSum", names.total] {
         header.find_element(total_name)?.map_or(Ok(()), |total| check_total(total, &amounts))?;
     }
-    transactions.iter().chain([&header]).try_for_each(|parent| context.check_settlement_date(parent))?;
+    let present_date = context.compute_date(header)?;
+    transactions.iter().chain([&header]).try_for_each(|parent| check_settlement_date(parent, present_date))?;
     Ok(transactions)
 }

@@ -18,10 +18,14 @@ pub(crate) struct DocumentWriter {
     failure: Option<UnrepresentableAmount>,
 }
 
+pub(crate) fn to_timestamp(time_ms: u64) -> Timestamp {
+    let timestamp = i64::try_from(time_ms).ok().and_then(|time_ms| Timestamp::from_millisecond(time_ms).ok());
+    timestamp.unwrap_or(Timestamp::MAX)
+}
+
 /// Returns the Unix time `time_ms` as an `ISODateTime` in UTC.
 pub(crate) fn format_time(time_ms: u64) -> String {
-    let timestamp = i64::try_from(time_ms).ok().and_then(|time_ms| Timestamp::from_millisecond(time_ms).ok());
-    format!("{:.3}", timestamp.unwrap_or(Timestamp::MAX))
+    format!("{:.3}", to_timestamp(time_ms))
 }
 
 /// Returns the day of the Unix time `time_ms` as an `ISODate` in UTC.

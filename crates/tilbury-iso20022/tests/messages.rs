@@ -10,8 +10,8 @@ const MESSAGE: &str = include_str!("pacs.008.xml");
 const AMOUNT: &str = r#"<IntrBkSttlmAmt Ccy="EUR">1250.75</IntrBkSttlmAmt>"#;
 const HEADER: &str =
     r#"<AppHdr xmlns="urn:iso:std:iso:20022:tech:xsd:head.001.001.02"><BizMsgIdr>1</BizMsgIdr></AppHdr>"#;
-/// 2027-01-10 at 09:00 UTC, an hour before the next day begins anywhere.
-const TIME_MS: u64 = 1_799_571_600_000;
+/// 2027-01-10 at 16:00 UTC, when the next day has begun in Tokyo.
+const TIME_MS: u64 = 1_799_596_800_000;
 
 fn read_bytes(bytes: impl AsRef<[u8]>) -> Result<Message, MessageError> {
     read_message(bytes.as_ref(), ReadContext { bic: &"ALPHUS33".parse().unwrap(), time_ms: TIME_MS })
@@ -73,6 +73,8 @@ fn saved_forms_of_a_message_have_equal_content() {
         edit_message("GB82WEST12345698765432", "gb82 west 1234 5698 7654 32").into(),
         edit_message("<BICFI>ALPHUS33<", "<BICFI>ALPHUS33NYC<").into(),
         edit_message("<EndToEndId>", "<InstrId/><EndToEndId>").into(),
+        edit_message("Dt>2027-01-10<", "Dt>2027-01-11<").replace("12:00:00Z", "21:00:00+09:00").into(),
+        edit_message("12:00:00Z", "12:00:00").into(),
         // A message that is sent again.
         edit_message("2027-01-10", "2027-01-09").replace("M-1", "M-2").into(),
         edit_message("<ChrgBr>", "<AccptncDtTm>2027-01-10T12:00:01Z</AccptncDtTm><ChrgBr>").into(),
@@ -91,6 +93,7 @@ fn text_without_a_field_becomes_a_detail() {
     let details = Vec::from_iter(payment.details.iter().map(|(path, text)| format!("{path}={text}")));
     assert_eq!(details, ["ChrgBr=SHAR", "InstdAmt=1400 USD", "RmtInf/Ustrd[2]=Flat 2", "UltmtDbtr/Nm=Mallory"]);
     assert_eq!(payment.exchange, None);
+    assert_eq!(read_transfer(message.replace("Flat 2", &"a".repeat(2048))).payment.details.len(), 4);
     let dealer = "<IntrmyAgt1><FinInstnId><BICFI>DEALGB2L</BICFI></FinInstnId></IntrmyAgt1><UltmtDbtr>";
     let exchange = read_transfer(message.replace("<UltmtDbtr>", dealer)).payment.exchange.unwrap();
     assert_eq!([exchange.dealer.as_str(), &exchange.max_price.value], ["DEALGB2L", "1400"]);

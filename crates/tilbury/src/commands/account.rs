@@ -1,11 +1,9 @@
 //! `tilbury account`: the keys that sign for an account.
 
-use tilbury_api::{ControlsView, paths};
-use tilbury_client::{QueryConfig, fetch_claim};
 use tilbury_types::{Address, GovernanceAction, SignerSet};
 
 use super::authority::RequestArguments;
-use super::client_arguments::{GatewayArguments, create_runtime};
+use super::client_arguments::GatewayArguments;
 use super::limited_key;
 use crate::output::Output;
 
@@ -62,13 +60,8 @@ To pay with that key, pass it as --key, and the account's address as --account."
     ChangeOver(Box<super::changeover::Arguments>),
 }
 
-fn fetch_controls(address: Address, gateways: &GatewayArguments) -> anyhow::Result<ControlsView> {
-    let path = paths::fill_path(paths::ACCOUNT_CONTROLS, address);
-    Ok(create_runtime()?.block_on(fetch_claim(gateways.create_pool()?, &path, QueryConfig::default()))?)
-}
-
 fn print_controls(address: Address, gateways: &GatewayArguments, output: Output) -> anyhow::Result<()> {
-    let view = fetch_controls(address, gateways)?;
+    let view = gateways.fetch_controls(address)?;
     let mut text = format!("{} of these keys must sign:", view.threshold);
     text.extend(view.signers.iter().map(|signer| format!("\n  {signer}")));
     text.extend(view.limited_keys.iter().map(limited_key::describe_key));
@@ -83,7 +76,7 @@ fn set_signers(request: &RequestArguments, signers: &SignerSet, output: Output) 
         |_: &_, assets: &_, _| request.build_action(assets, GovernanceAction::SetSigners(signers.clone()));
     request.sender.execute_checked_action(output, build_action, |_, account| {
         // The replacement can be urgent, so a missing answer does not stop it.
-        let view = fetch_controls(account, &request.sender.payer.chain.gateways);
+        let view = request.sender.payer.chain.gateways.fetch_controls(account);
         for key in view.iter().flat_map(|view| &view.limited_keys) {
             output.print_warning(format_args!("this removes the limited key {}; add it again if it is yours", key.key));
         }

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use tilbury_api::FinalityMode;
-use tilbury_client::{ClientError, GatewayPool, read_small_file};
+use tilbury_api::{ControlsView, FinalityMode, paths};
+use tilbury_client::{ClientError, GatewayPool, QueryConfig, fetch_claim, read_small_file};
 use tilbury_consumer::read_light_client;
 use tilbury_keys::resolve_secret_argument;
 use tilbury_light::VerifyError;
@@ -47,6 +47,12 @@ pub(super) struct GatewayArguments {
 }
 
 impl GatewayArguments {
+    /// Returns one gateway's claim about the keys and the freezes of the account `address`.
+    pub(super) fn fetch_controls(&self, address: Address) -> anyhow::Result<ControlsView> {
+        let path = paths::fill_path(paths::ACCOUNT_CONTROLS, address);
+        Ok(create_runtime()?.block_on(fetch_claim(self.create_pool()?, &path, QueryConfig::default()))?)
+    }
+
     pub(super) fn create_pool(&self) -> anyhow::Result<GatewayPool> {
         Ok(GatewayPool::new(&self.urls)?)
     }

@@ -277,6 +277,18 @@ impl Sender<'_> {
         print_file(&file, &self.assets, self.output)
     }
 
+    /// Returns a refusal if the only key is a limited one, and `rows` are no payments. The ledger would skip or fail them.
+    fn find_limited_key_refusal(&self, rows: &[Row]) -> anyhow::Result<Option<String>> {
+        let account = self.get_account()?;
+        if rows.iter().all(|row| row.leg.get_transfer().is_some_and(|transfer| transfer.recipient != account)) {
+            return Ok(None);
+        }
+        let Some(key) = find_only_address(self.open_keys()?).filter(|key| *key != account) else { return Ok(None) };
+        let claim = self.arguments.payer.chain.gateways.fetch_controls(account);
+        let is_limited = claim.is_ok_and(|claim| claim.find_limited_key(&key).is_some());
+        Ok(is_limited.then(|| format!("not_permitted: {key} is a limited key, and this needs the account's signers")))
+    }
+
     /// Executes `rows` as the batch `batch_name`, and prints their results. With `--unsigned`, it writes that file.
     pub(super) fn complete_actions(&mut self, batch_name: BatchName, rows: &[Row]) -> anyhow::Result<()> {
         let options = self.arguments.build_options();
@@ -284,6 +296,7 @@ impl Sender<'_> {
             self.arguments.check_output_path("--unsigned", path, None)?;
             return self.write_unsigned_file(path, options, &batch_name, rows);
         }
+        self.refusal = self.refusal.take().or(self.find_limited_key_refusal(rows)?);
         let execute_rows = async |payer: &Payer| payer.execute_rows(&batch_name, rows, options).await.into_result();
         let (results, _) = self.run_payer(self.arguments.build_config(), get_effect(&batch_name), execute_rows)?;
         report_actions(&results, self.output)

@@ -113,7 +113,10 @@ fn command_pays_with_a_limited_key_and_names_each_limit() {
         limited.key,
         format_deadline(60)
     );
-    assert!(sender.workspace.run_failing_command(&sender.format_command(&raise)).contains("not_permitted"));
+    for command in [raise, format!("account set-signers --threshold 1 --signer {} {options}", limited.key)] {
+        let (exit_code, error) = sender.workspace.run_until_error(&sender.format_command(&command));
+        assert!(exit_code == 1 && error.to_string().contains("is a limited key"), "{error}");
+    }
 
     // The command sends nothing that the ledger would skip.
     let asset = format!("--code EUR --decimals 2 --fee 0.01 --account-price 0 --issuer {}", sender.address);
