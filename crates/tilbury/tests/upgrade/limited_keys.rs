@@ -28,5 +28,5 @@ fn released_verifier_reconciles_an_account_with_a_limited_key() {
     assert_eq!(balances[0]["balances"], balances[1]["balances"]);
     let statement = devnet.run_command(Released, &format!("statement {chain} {account} --output statement.csv"));
     let summary = &statement["assets"][0];
-    assert_eq!([&summary["outgoing"], &summary["reconciliation"]], ["6.00", "reconciled"], "{statement}");
+    assert_eq!([&summary["outgoing"], &summary["status"]], ["6.00", "reconciled"], "{statement}");
 }
