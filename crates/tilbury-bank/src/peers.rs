@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use axum::http::{StatusCode, header};
+use axum::http::StatusCode;
 use reqwest::{Client, Response, Url};
 use serde_json::value::RawValue;
 use tilbury_client::{create_http_client_builder, get_unix_time_ms};
@@ -20,7 +20,10 @@ use crate::signed::{Signable, Signed};
 /// Time in which a participant must answer. It exceeds the 15 s that the participant waits for its hook.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 /// Maximum number of one participant's requests that wait for their replies, so that it cannot crowd out the others.
-const MAX_PENDING_COUNT: usize = 4096;
+const MAX_INCOMING_COUNT: usize = 4096;
+/// Maximum number of requests in flight to one participant, each of which has a connection. Further ones wait, so that a slow
+/// participant gets no flood of handshakes. It suffices for 1,000 payments/s whose replies take a second.
+const MAX_OUTGOING_COUNT: usize = 1024;
 
 /// Returns the body of `response`, unless it fails or exceeds [`MAX_REPLY_SIZE`].
 pub(crate) async fn read_body(mut response: Response) -> Option<Vec<u8>> {
@@ -36,7 +39,8 @@ pub(crate) async fn read_body(mut response: Response) -> Option<Vec<u8>> {
 
 pub(crate) struct Peer {
     pub(crate) participant: Participant,
-    pub(crate) pending_permits: Semaphore,
+    pub(crate) incoming_permits: Semaphore,
+    outgoing_permits: Semaphore,
     /// A client is bound to its URL's host. Most participants of a large directory never need one.
     client: OnceLock<(Client, Url)>,
 }
@@ -57,8 +61,9 @@ impl Peer {
 
     /// Signs the request `json` with `key`, and returns the participant's verified reply to it, also as it was signed.
     pub(crate) async fn send_request(&self, json: &RawValue, key: &Ed25519SecretKey) -> Result<(ReplyBody, Signed)> {
+        let _permit = self.outgoing_permits.acquire().await;
         let (client, url) = self.get_client();
-        let request = client.post(url.clone()).header(header::CONTENT_TYPE, "application/json");
+        let request = client.post(url.clone());
         let response = request.json(&Signed::new::<Request>(json.to_owned(), key)).send().await.map_err(|error| {
             let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
             self.describe_failure(causes.last().expect("the first is the error"))
@@ -93,7 +98,8 @@ impl Peers {
     pub(crate) fn new(text: String, directory: Directory) -> Self {
         let create_peer = |participant: &Participant| Peer {
             participant: participant.clone(),
-            pending_permits: Semaphore::new(MAX_PENDING_COUNT),
+            incoming_permits: Semaphore::new(MAX_INCOMING_COUNT),
+            outgoing_permits: Semaphore::new(MAX_OUTGOING_COUNT),
             client: OnceLock::new(),
         };
         let peers = directory.participants.iter().map(|it| (it.bic.clone(), create_peer(it))).collect();

@@ -174,7 +174,7 @@ impl Bank {
         }
         let is_for_self = request.to == self.0.bic && request.chain_id == self.get_chain_id();
         check_condition(is_for_self, "the request is for another participant or chain")?;
-        let _permit = sender.pending_permits.try_acquire().map_err(|_| {
+        let _permit = sender.incoming_permits.try_acquire().map_err(|_| {
             ServiceError::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", "too many requests are unanswered")
         })?;
         let request_hash = Request::hash_json(&signed.content);
