@@ -5,6 +5,7 @@ import base64
 import hashlib
 import json
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -17,7 +18,7 @@ from pathlib import Path
 
 from client import BankClient, Json, create_session
 from demo import PHONE, build_payment
-from hook import SANCTIONED_NAME
+from hook import CLOSED_PHONE, SANCTIONED_NAME
 from network import PARTICIPANT_PORT, SERVICE_PORT, Network, Options, Participant, start_network
 
 ORDER_LIFETIME_S = 600
@@ -199,6 +200,16 @@ class OutcomeTests(BankTestCase):
         self.assert_fields(outcome, status="cancelled")
         lose_outcome(self.uetr)
         self.assertEqual(await self.alpha.send_payment(self.uetr, payment), outcome)
+
+    async def test_paused_dealer_prevents_neither_a_rejection_nor_a_cancellation(self) -> None:
+        for replica in network.dealer.replicas:
+            replica.process.send_signal(signal.SIGSTOP)
+        self.addCleanup(network.dealer.restart_replicas)
+        outcome = await self.alpha.send_payment(str(uuid.uuid4()), build_payment(CLOSED_PHONE))
+        self.assert_fields(outcome, status="rejected", reason="AC04")
+        await self.start_unanswered_payment(build_payment(PHONE))
+        outcome = await self.alpha.send_request("PUT", f"{self.path}/cancellation")
+        self.assert_fields(outcome, status="cancelled")
 
     async def test_unanswered_payment_expires(self) -> None:
         await self.start_unanswered_payment(build_direct_payment())
@@ -483,7 +494,10 @@ class DirectoryTests(BankTestCase):
             await wait_until(has_warning)
             self.assertEqual(await self.fetch_serials(), {serial})
         network.alpha.restart_replicas()
+        network.beta.restart_replicas()
         self.assertEqual(await self.fetch_serials(), {serial})
+        async with self.session.get(self.dealer.urls[0] + "/metrics") as response:
+            self.assertIn(f"tilbury_directory_serial {serial}\n", await response.text())
         request = f"PUT /v1/bank/payments/{uuid.uuid4()}"
         await self.assert_error(self.alpha, request, build_direct_payment(), "unknown_participant")
         self.assertEqual(await self.alpha.send_payment(self.uetr, build_direct_payment()), outcome)
@@ -535,6 +549,7 @@ class AccessTests(BankTestCase):
             ("--database", network.postgres.format_url("beta"), "belong to BETADEFF"),
             ("--directory-key", network.alpha.account, "valid signature"),
             ("--message-key", "beta-messages.key", "lists no ALPHUS33 with account"),
+            ("--bic", "ALPHUS34", "lists no ALPHUS34 with account"),
             ("--key", OTHER_KEY, "lists no ALPHUS33 with account"),
         ]:
             command = network.build_service_command(network.alpha, f"{network.subnet}.50")

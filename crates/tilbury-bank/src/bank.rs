@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 use tilbury_api::AmountView;
 use tilbury_consumer::{WebhookEndpoint, WebhookError};
 use tilbury_payer::Payer;
-use tilbury_service::{Result, ServiceError, parse_amount, resolve_asset};
+use tilbury_service::{Result, ServiceError, ServiceRecorder, parse_amount, resolve_asset};
 use tilbury_types::{Address, Amount, AssetId, ChainId, Ed25519SecretKey, Hash};
 
 use crate::directory::{Directory, DirectoryError, Role};
@@ -96,6 +96,7 @@ pub(crate) struct Shared {
     pub(crate) message_key: Ed25519SecretKey,
     pub(crate) store: Store,
     pub(crate) hook: WebhookEndpoint,
+    pub(crate) recorder: ServiceRecorder,
     source: DirectorySource,
     peers: parking_lot::RwLock<Arc<Peers>>,
 }
@@ -128,17 +129,20 @@ impl Bank {
         let chain_id = *payer.get_light_client().get_chain_id();
         let source = DirectorySource { path: directory_path, key: directory_key, chain_id };
         let peers = source.verify_text(tokio::fs::read_to_string(&source.path).await?)?;
-        let store = Store::open(database_url, &bic).await?;
+        let store = Store::open(database_url).await?;
         let peers = source.select_latest(&store, peers).await?;
-        // A participant that was removed must still be able to read its feed, and to return payments.
-        let role = match peers.find_participant(&bic) {
-            Some(_) => find_own_role(&peers, &bic, payer.get_account(), message_key.get_address())?,
-            None => {
+        let role = match find_own_role(&peers, &bic, payer.get_account(), message_key.get_address()) {
+            Ok(role) => store.claim_tables(&bic, role).await.map(|()| role)?,
+            Err(error) if peers.find_participant(&bic).is_some() => return Err(error.into()),
+            // A participant that was removed must still be able to read its feed, and to return payments.
+            Err(error) => {
+                let role = store.find_role(&bic).await?.ok_or(error)?;
                 tracing::warn!("directory {} does not list {bic}, so it gets no new payment", peers.directory.serial);
-                Role::Bank
+                role
             }
         };
-        Ok(Self(Arc::new(Shared { payer, bic, role, message_key, store, hook, source, peers: peers.into() })))
+        let recorder = ServiceRecorder::default();
+        Ok(Self(Arc::new(Shared { payer, bic, role, message_key, store, hook, recorder, source, peers: peers.into() })))
     }
 
     /// Returns the payer of the participant's account.
@@ -237,6 +241,11 @@ impl Bank {
                 tracing::warn!("keeping directory {}: {error}", self.get_peers().directory.serial);
             }
             reported_error = error;
+            let Directory { serial, expiry_ms, .. } = self.get_peers().directory;
+            self.0.recorder.record_metrics(|| {
+                metrics::gauge!("tilbury_directory_serial").set(serial);
+                metrics::gauge!("tilbury_directory_expiry_timestamp_seconds").set(expiry_ms as f64 / 1000.0);
+            });
             tokio::time::sleep(DIRECTORY_INTERVAL).await;
         }
     }

@@ -13,7 +13,7 @@ use crate::payment::{AccountId, Payment};
 use crate::reference::PaymentReference;
 use crate::signed::{Signable, Signed};
 
-/// Maximum size of a signed request. A payment whose fields all have their longest encoding takes a third of it.
+/// Maximum size of a signed request. It exceeds that of a payment whose fields all have their longest encoding.
 pub(crate) const MAX_REQUEST_SIZE: usize = 32 * 1024;
 /// Maximum size of a signed reply, which can contain a request.
 pub(crate) const MAX_REPLY_SIZE: usize = 2 * MAX_REQUEST_SIZE;

@@ -18,7 +18,7 @@ use crate::messages::{MAX_REPLY_SIZE, Reply, ReplyBody, Request};
 use crate::signed::{Signable, Signed};
 
 /// Time in which a participant must answer. It exceeds the 15 s that the participant waits for its hook.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 /// Maximum number of one participant's requests that wait for their replies, so that it cannot crowd out the others.
 const MAX_INCOMING_COUNT: usize = 4096;
 /// Maximum number of requests in flight to one participant, each of which has a connection. Further ones wait, so that a slow
@@ -54,13 +54,23 @@ impl Peer {
     fn get_client(&self) -> &(Client, Url) {
         self.client.get_or_init(|| {
             let url = Url::parse(&self.participant.url).expect("a verified directory has valid URLs");
-            let builder = create_http_client_builder(&url).timeout(REPLY_TIMEOUT);
+            let builder = create_http_client_builder(&url);
             (builder.build().expect("a preconfigured backend loads no resources"), url)
         })
     }
 
     /// Signs the request `json` with `key`, and returns the participant's verified reply to it, also as it was signed.
-    pub(crate) async fn send_request(&self, json: &RawValue, key: &Ed25519SecretKey) -> Result<(ReplyBody, Signed)> {
+    pub(crate) async fn send_request(
+        &self,
+        json: &RawValue,
+        key: &Ed25519SecretKey,
+        timeout: Duration,
+    ) -> Result<(ReplyBody, Signed)> {
+        let result = tokio::time::timeout(timeout, self.fetch_reply(json, key)).await;
+        result.map_err(|_| self.describe_failure(format_args!("no reply within {} s", timeout.as_secs())))?
+    }
+
+    async fn fetch_reply(&self, json: &RawValue, key: &Ed25519SecretKey) -> Result<(ReplyBody, Signed)> {
         let _permit = self.outgoing_permits.acquire().await;
         let (client, url) = self.get_client();
         let request = client.post(url.clone());

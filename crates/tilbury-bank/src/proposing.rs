@@ -1,6 +1,10 @@
 //! The sender's requests to other participants: a look-up, and the proposal and the quote that decide a payment.
 
+use std::convert::Infallible;
+use std::time::Duration;
+
 use axum::http::StatusCode;
+use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use serde::Serialize;
 use tilbury_client::get_unix_time_ms;
@@ -14,7 +18,7 @@ use crate::directory::Role;
 use crate::identifiers::{Bic, Uetr};
 use crate::messages::{Beneficiary, Proposal, ProposalRequest, QuoteRequest, ReplyBody, Request, RequestBody};
 use crate::payment::{AccountId, Exchange, Payment};
-use crate::peers::{Peer, Peers};
+use crate::peers::{Peer, Peers, REPLY_TIMEOUT};
 use crate::reference::PaymentReference;
 use crate::signed::{Signable, Signed};
 use crate::store::{Decision, SentPayment};
@@ -66,7 +70,7 @@ impl Bank {
         let peers = self.get_peers_as(Role::Bank)?;
         let peer = peers.get_peer(agent, Role::Bank)?;
         let request = self.build_request(agent, RequestBody::Lookup(account)).to_json();
-        match peer.send_request(&request, &self.0.message_key).await?.0 {
+        match peer.send_request(&request, &self.0.message_key, REPLY_TIMEOUT).await?.0 {
             ReplyBody::Beneficiary(beneficiary) => Ok(LookupOutcome::Found(beneficiary)),
             ReplyBody::Rejected(reason) => Ok(LookupOutcome::Rejected { reason }),
             _ => Err(peer.describe_failure("its reply is not one to a look-up")),
@@ -110,6 +114,7 @@ impl Bank {
         peers: &Peers,
         request: &ProposalRequest,
         exchange: &Exchange,
+        timeout: Duration,
     ) -> Result<std::result::Result<Box<Quote>, ReasonCode>> {
         let proposal = &request.proposal;
         let dealer = peers.get_peer(&exchange.dealer, Role::Dealer)?;
@@ -123,7 +128,7 @@ impl Bank {
             price_asset: exchange.max_price.asset.clone(),
         });
         let json = self.build_request(&exchange.dealer, body).to_json();
-        let quote = match dealer.send_request(&json, &self.0.message_key).await?.0 {
+        let quote = match dealer.send_request(&json, &self.0.message_key, timeout).await?.0 {
             ReplyBody::Quote(quote) => quote,
             ReplyBody::Rejected(reason) => return Ok(Err(reason)),
             _ => return Err(dealer.describe_failure("its reply is not one to a request for a quote")),
@@ -160,17 +165,22 @@ impl Bank {
 
     /// Asks the receiver and any dealer at the same time, stores the first decision that any replica reaches, and returns the
     /// payment's row. That row has another proposal if the receiver knows an earlier one.
-    pub(crate) async fn decide_payment(&self, request: &ProposalRequest) -> Result<SentPayment> {
+    pub(crate) async fn decide_payment(&self, request: &ProposalRequest, timeout: Duration) -> Result<SentPayment> {
         let peers = self.get_peers_as(Role::Bank)?;
         let payment = &request.proposal.payment;
         let receiver = peers.get_peer(&payment.creditor_agent, Role::Bank)?;
         check_account(receiver, request.proposal.receiver_account)?;
-        let quote = payment.exchange.as_ref().map(|exchange| Box::pin(self.fetch_quote(&peers, request, exchange)));
-        let (reply, quote) =
-            tokio::join!(receiver.send_request(&request.json, &self.0.message_key), OptionFuture::from(quote));
+        let quote =
+            payment.exchange.as_ref().map(|exchange| self.fetch_quote(&peers, request, exchange, timeout).boxed());
+        let quote = OptionFuture::from(quote).shared();
+        // Only an acceptance waits for the dealer.
+        let reply = tokio::select! {
+            reply = receiver.send_request(&request.json, &self.0.message_key, timeout) => reply,
+            never = quote.clone().then(|_| std::future::pending::<Infallible>()) => match never {},
+        };
         let decision = match reply? {
             (ReplyBody::Rejected(reason), reply) => Decision::Reject { reply, reason },
-            (ReplyBody::Accepted, reply) => match quote.transpose()? {
+            (ReplyBody::Accepted, reply) => match quote.await.transpose()? {
                 None => Decision::Transfer { reply },
                 Some(Ok(quote)) => Decision::Exchange { reply, quote },
                 Some(Err(reason)) => Decision::Cancel { reply, reason },

@@ -3,6 +3,7 @@
 use std::io;
 use std::num::NonZeroU32;
 use std::sync::LazyLock;
+use std::time::Instant;
 
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, State};
@@ -194,7 +195,13 @@ impl Bank {
     /// Returns the error of `listener`.
     pub async fn serve_participants(self, listener: TcpListener) -> io::Result<()> {
         let handle_request = async |State(bank): State<Bank>, body: Bytes| {
-            bank.answer_request(&body).await.map(Json).map_err(hide_own_failure)
+            let start_time = Instant::now();
+            let result = bank.answer_request(&body).await;
+            let code = result.as_ref().map_or_else(ServiceError::get_code, |_| "answered");
+            bank.0.recorder.record_metrics(|| {
+                metrics::histogram!("tilbury_participant_request_seconds", "code" => code).record(start_time.elapsed());
+            });
+            result.map(Json).map_err(hide_own_failure)
         };
         // A proxy need not remove the path of the directory's URL.
         let router = Router::new().fallback(post(handle_request)).layer(DefaultBodyLimit::max(MAX_REQUEST_SIZE));

@@ -110,6 +110,11 @@ impl Bank {
             .route("/v1/bank/payments/{uetr}/cancellation", put(cancel_payment))
             .route("/v1/bank/receipts/{id}/return", put(return_transfer))
             .with_state(self.clone());
-        ServiceExtension { router, document: Document::openapi(), annotator: Some(Arc::new(self.clone())) }
+        ServiceExtension {
+            router,
+            document: Document::openapi(),
+            recorder: self.0.recorder.clone(),
+            annotator: Some(Arc::new(self.clone())),
+        }
     }
 }

@@ -3,6 +3,8 @@
 //! The proposal fixes the only order ID under which any replica pays, and the ledger executes that ID once. A transfer is
 //! signed only after the decision is stored, so a stored rejection excludes it. Every other outcome is the ledger's.
 
+use std::time::Duration;
+
 use axum::http::StatusCode;
 use tilbury_client::get_unix_time_ms;
 use tilbury_payer::{FinalReceipt, OrderError, OrderId, OrderOptions, PayError, Quote, QuoteError};
@@ -13,11 +15,14 @@ use crate::bank::Bank;
 use crate::identifiers::Uetr;
 use crate::messages::ProposalRequest;
 use crate::payment::{Payment, PaymentOutcome, PaymentStatus};
+use crate::peers::REPLY_TIMEOUT;
 use crate::reference::PaymentReference;
 use crate::store::{Decision, SentPayment};
 
 /// The number of times that one request proposes: once, and again after it has recovered an earlier proposal.
 const MAX_PROPOSAL_COUNT: usize = 2;
+/// Time for which the end of an undecided payment waits for its receiver, which reports an earlier proposal without its hook.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn describe_conflict(message: impl std::fmt::Display) -> ServiceError {
     ServiceError::new(StatusCode::CONFLICT, "conflict", message)
@@ -184,9 +189,10 @@ impl Bank {
             if let Some(decision) = decision {
                 return self.store_outcome(&request, self.execute_decision(&request, &decision).await?).await;
             }
-            row = match self.decide_payment(&request).await {
+            let is_expired = has_expired(&request);
+            row = match self.decide_payment(&request, if is_expired { CLOSING_TIMEOUT } else { REPLY_TIMEOUT }).await {
                 Ok(row) => row,
-                Err(error) if permits_closing(&error) && has_expired(&request) => {
+                Err(error) if is_expired && permits_closing(&error) => {
                     return self.store_outcome(&request, self.close_order(&request).await?).await;
                 }
                 Err(error) => return Err(error),
@@ -232,7 +238,7 @@ impl Bank {
         if row.decision.is_none() && row.outcome.is_none() {
             self.check_sender(&row.request)?;
             // After a restore, only the receiver knows that an earlier order ID has paid the UETR.
-            match self.decide_payment(&row.request).await {
+            match self.decide_payment(&row.request, CLOSING_TIMEOUT).await {
                 Ok(decided_row) => row = decided_row,
                 Err(error) if !permits_closing(&error) => return Err(error),
                 Err(_) => {}

@@ -1,6 +1,5 @@
 //! What precedes and follows every handler: the token, the limits, the timeout and the metrics.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,16 +8,13 @@ use axum::http::{Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use governor::{DefaultDirectRateLimiter, Quota, RateLimiter};
-use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusRecorder};
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 
 use crate::ServiceConfig;
 use crate::error::{Result, ServiceError};
+use crate::recorder::ServiceRecorder;
 
-const DURATION_BUCKETS_S: [f64; 12] = [0.01, 0.1, 0.5, 1.0, 1.5, 1.8, 2.0, 2.2, 2.5, 3.0, 5.0, 10.0];
-/// Time after which the recorder's samples are counted into their buckets, if nobody has read them.
-const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 /// The `POST` routes that only read. With every `GET` route, they are what the read-only token permits.
 const READ_ONLY_PATHS: [&str; 2] = ["/v1/feed", "/v1/quote-reviews"];
 
@@ -30,12 +26,11 @@ pub(crate) struct Admission {
     pending_permits: Semaphore,
     max_pending_count: usize,
     timeout: Duration,
-    recorder: PrometheusRecorder,
+    recorder: ServiceRecorder,
 }
 
 impl Admission {
-    pub(crate) fn new(config: &ServiceConfig) -> Self {
-        let builder = PrometheusBuilder::new().set_buckets(&DURATION_BUCKETS_S).expect("the list is not empty");
+    pub(crate) fn new(config: &ServiceConfig, recorder: ServiceRecorder) -> Self {
         Self {
             token_digest: Sha256::digest(&config.token).into(),
             read_only_digest: config.read_only_token.as_ref().map(|token| Sha256::digest(token).into()),
@@ -43,23 +38,16 @@ impl Admission {
             pending_permits: Semaphore::new(config.max_pending_count),
             max_pending_count: config.max_pending_count,
             timeout: config.timeout,
-            recorder: builder.build_recorder(),
+            recorder,
         }
     }
 
     pub(crate) fn render_metrics(&self) -> String {
         let pending_count = self.max_pending_count - self.pending_permits.available_permits();
-        metrics::with_local_recorder(&self.recorder, || {
+        self.recorder.record_metrics(|| {
             metrics::gauge!("tilbury_service_pending_requests").set(pending_count as f64);
         });
-        self.recorder.handle().render()
-    }
-
-    pub(crate) async fn maintain_metrics(&self) -> Infallible {
-        loop {
-            tokio::time::sleep(UPKEEP_INTERVAL).await;
-            self.recorder.handle().run_upkeep();
-        }
+        self.recorder.render_metrics()
     }
 
     fn check_token(&self, request: &Request) -> Result<()> {
@@ -111,7 +99,7 @@ pub(crate) async fn admit_request(
     let response = admission.run_handler(request, next).await.into_response();
     let path = path.as_ref().map_or("", MatchedPath::as_str).to_owned();
     let labels = [("path", path), ("status", response.status().as_str().to_owned())];
-    metrics::with_local_recorder(&admission.recorder, || {
+    admission.recorder.record_metrics(|| {
         metrics::histogram!("tilbury_service_request_seconds", &labels).record(start_time.elapsed());
     });
     response

@@ -8,6 +8,7 @@ use tilbury_payer::FinalReceipt;
 use utoipa::openapi::OpenApi;
 
 use crate::error::Result;
+use crate::recorder::ServiceRecorder;
 
 /// Adds the field `entry` to the feed's events of the payments that the service's own account has received.
 pub trait ReceiptAnnotator: Send + Sync {
@@ -25,6 +26,8 @@ pub struct ServiceExtension {
     pub router: Router,
     /// Their description.
     pub document: OpenApi,
+    /// Has their own metrics, to which the service adds its.
+    pub recorder: ServiceRecorder,
     /// Extends the feed.
     pub annotator: Option<Arc<dyn ReceiptAnnotator>>,
 }

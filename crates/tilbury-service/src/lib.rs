@@ -18,6 +18,7 @@ mod payouts;
 mod positions;
 mod queries;
 mod reason;
+mod recorder;
 mod returns;
 mod transfers;
 mod views;
@@ -46,6 +47,7 @@ pub use crate::extension::{ReceiptAnnotator, ServiceExtension};
 pub use crate::input::{Body, Path, load_asset, parse_amount, resolve_asset};
 pub use crate::queries::require_receipt;
 pub use crate::reason::ReasonCode;
+pub use crate::recorder::ServiceRecorder;
 pub use crate::returns::{ReturnOutcome, ReturnRequest, return_receipt, send_return};
 
 /// Maximum size of a request's body.
@@ -76,7 +78,7 @@ pub async fn serve_requests(
     extension: ServiceExtension,
 ) -> io::Result<()> {
     let document = axum::Json(openapi::build_document(extension.document));
-    let admission = Arc::new(Admission::new(&config));
+    let admission = Arc::new(Admission::new(&config, extension.recorder.clone()));
     let metrics = admission.clone();
     let feed_layers = (
         DefaultBodyLimit::max(feed::MAX_REQUEST_SIZE),
@@ -115,7 +117,7 @@ pub async fn serve_requests(
         .layer(middleware::from_fn_with_state(admission.clone(), admission::admit_request));
     tokio::select! {
         never = serve_connections(listener, router, config.max_pending_count) => match never {},
-        never = admission.maintain_metrics() => match never {},
+        never = extension.recorder.maintain_metrics() => match never {},
     }
 }
 

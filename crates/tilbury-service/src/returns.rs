@@ -111,6 +111,11 @@ pub async fn return_receipt(client: &Payer, original: &FinalReceipt, request: Re
             ServiceError::new(StatusCode::SERVICE_UNAVAILABLE, "unknown_customer", message)
         })?,
     };
+    // The payment can be a lane's assignment, or the payout of an exchange that this account has ordered.
+    if to == client.get_account() {
+        let message = "the payment was made by or for this account itself, so it has nobody to return to";
+        return Err(ServiceError::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_refund", message));
+    }
     let reference = ReturnReference { id: original.receipt.id, reason: request.reason };
     send_return(client, original, to, request.reason, reference.to_bytes()).await
 }

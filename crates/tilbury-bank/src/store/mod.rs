@@ -14,9 +14,10 @@ use tilbury_service::Result;
 use tokio_postgres::types::Type;
 
 use self::outcomes::OutcomeQueue;
-use self::pool::{Pool, describe_failure};
+use self::pool::{Pool, describe_damage, describe_failure};
 pub(crate) use self::received::{ReceivedProposal, ReceivedTable};
 pub(crate) use self::sent::{Decision, SentPayment, SentTable};
+use crate::directory::Role;
 use crate::identifiers::Bic;
 
 pub(crate) struct Store {
@@ -27,22 +28,34 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    /// Opens the tables of the participant `bic` at `url`.
-    pub(crate) async fn open(url: String, bic: &Bic) -> Result<Self> {
+    pub(crate) async fn open(url: String) -> Result<Self> {
         let pool = Arc::new(Pool::open(url).await?);
-        let statement = "INSERT INTO tilbury_participant AS stored (bic) VALUES ($1)
-            ON CONFLICT (is_only_row) DO UPDATE SET bic = stored.bic RETURNING bic";
-        let rows = pool.run_statement(statement, &[(&bic.as_str(), Type::TEXT)]).await?;
-        let stored_bic: &str = rows[0].get(0);
-        if stored_bic != bic.as_str() {
-            return Err(describe_failure(format_args!("its tables belong to {stored_bic}, not to {bic}")));
-        }
         Ok(Self {
             sent: SentTable(pool.clone()),
             outcomes: OutcomeQueue::start(pool.clone()),
             received: ReceivedTable(pool.clone()),
             pool,
         })
+    }
+
+    /// Records that the tables belong to `bic` with `role`, and fails if they belong to another participant.
+    pub(crate) async fn claim_tables(&self, bic: &Bic, role: Role) -> Result<()> {
+        let statement =
+            "INSERT INTO tilbury_participant AS stored (bic, is_dealer) VALUES ($1, $2) ON CONFLICT (is_only_row)
+            DO UPDATE SET is_dealer = CASE WHEN stored.bic = $1 THEN $2 ELSE stored.is_dealer END RETURNING bic";
+        let parameters: [pool::Parameter; _] = [(&bic.as_str(), Type::TEXT), (&(role == Role::Dealer), Type::BOOL)];
+        let rows = self.pool.run_statement(statement, &parameters).await?;
+        match rows.first().ok_or_else(describe_damage)?.get::<_, &str>(0) {
+            stored_bic if stored_bic == bic.as_str() => Ok(()),
+            stored_bic => Err(describe_failure(format_args!("its tables belong to {stored_bic}, not to {bic}"))),
+        }
+    }
+
+    /// Returns the role with which `bic` has last claimed the tables.
+    pub(crate) async fn find_role(&self, bic: &Bic) -> Result<Option<Role>> {
+        let statement = "SELECT is_dealer FROM tilbury_participant WHERE bic = $1";
+        let rows = self.pool.run_statement(statement, &[(&bic.as_str(), Type::TEXT)]).await?;
+        Ok(rows.first().map(|row| if row.get(0) { Role::Dealer } else { Role::Bank }))
     }
 
     /// Stores the directory `text` of `scope` unless the table has `serial` or a higher one. Returns that one's text if

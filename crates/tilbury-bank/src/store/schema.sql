@@ -4,7 +4,8 @@ SELECT pg_advisory_xact_lock(x'54494c42'::bigint);
 -- The participant to which these tables belong.
 CREATE TABLE IF NOT EXISTS tilbury_participant (
     is_only_row boolean PRIMARY KEY DEFAULT true CHECK (is_only_row),
-    bic text NOT NULL
+    bic text NOT NULL,
+    is_dealer boolean NOT NULL
 );
 
 -- The directory with the highest serial number that any replica has seen.
