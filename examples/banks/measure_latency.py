@@ -10,6 +10,7 @@ import asyncio
 import json
 import os
 import time
+from collections import defaultdict
 from pathlib import Path
 
 from client import BankClient, Json, create_session
@@ -17,6 +18,8 @@ from demo import PHONE, build_payment
 from network import Network, Options, start_network
 
 PROBE_RATE = 100
+TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+ANSWER_METRIC = "tilbury_participant_request_seconds_sum"
 
 
 async def offer_load(benchmark: Path, rate: int, duration_s: int, arguments: list[str]) -> Json:
@@ -29,15 +32,23 @@ async def offer_load(benchmark: Path, rate: int, duration_s: int, arguments: lis
 
 
 def read_cpu_times_s(network: Network) -> dict[str, float]:
-    """Returns the CPU time of each participant's replicas."""
-    cpu_times_s = dict.fromkeys((participant.name for participant in network.participants), 0.0)
-    for participant in network.participants:
-        for replica in participant.replicas:
-            fields = Path(f"/proc/{replica.process.pid}/stat").read_text().split()
-            cpu_times_s[participant.name] += (int(fields[13]) + int(fields[14])) / os.sysconf(
-                "SC_CLK_TCK"
-            )
+    """Returns the CPU time of each kind of process, such as all replicas of one bank."""
+    cpu_times_s: dict[str, float] = defaultdict(float)
+    for process in network.processes:
+        fields = Path(f"/proc/{process.process.pid}/stat").read_text().split()
+        tick_count = int(fields[13]) + int(fields[14])
+        cpu_times_s[process.log_path.stem.rstrip("-0123456789")] += tick_count / TICKS_PER_S
     return cpu_times_s
+
+
+async def fetch_answer_time_s(client: BankClient) -> float:
+    """Returns the total time in which the replicas have answered other participants."""
+    total_s = 0.0
+    for url in client.urls:
+        async with client.session.get(url + "/metrics") as response:
+            lines = (await response.text()).splitlines()
+        total_s += sum(float(line.split()[-1]) for line in lines if line.startswith(ANSWER_METRIC))
+    return total_s
 
 
 async def collect_credit_delays(client: BankClient, delays_ms: dict[str, float]) -> None:
@@ -69,6 +80,7 @@ async def measure_loads(network: Network, arguments: argparse.Namespace) -> None
             ]
             load_arguments += [*recipient, "--bank-payment", json.dumps(payment)]
             start_times_s = read_cpu_times_s(network)
+            start_answer_time_s = await fetch_answer_time_s(beta)
             start_count = len(delays_ms)
             result, probe = await asyncio.gather(
                 offer_load(arguments.benchmark, int(rate), arguments.duration_s, load_arguments),
@@ -83,6 +95,8 @@ async def measure_loads(network: Network, arguments: argparse.Namespace) -> None
             result["block_to_credit_p99_ms"] = round(
                 credit_delays_ms[len(credit_delays_ms) * 99 // 100]
             )
+            answer_time_s = await fetch_answer_time_s(beta) - start_answer_time_s
+            result["mean_answer_ms"] = round(answer_time_s * 1000 / result["count"], 1)
             result["cpu_us"] = {
                 name: round((time_s - start_times_s[name]) * 1e6 / result["count"])
                 for name, time_s in read_cpu_times_s(network).items()

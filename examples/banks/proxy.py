@@ -30,7 +30,8 @@ class Proxy:
         self.round_trip_s = round_trip_s
         self.fault_rate = fault_rate
         self.session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
-        self.previous_reply = b""
+        # The latest signed reply with a rejection, and the latest without one.
+        self.latest_replies = {True: b"", False: b""}
 
     def has_fault(self) -> bool:
         return random.random() < self.fault_rate
@@ -49,12 +50,13 @@ class Proxy:
             body = alter_message(body)
         copies = [self.forward_request(body) for _ in range(2 if self.has_fault() else 1)]
         status, reply = (await asyncio.gather(*copies))[-1]
-        other_reply = self.previous_reply
-        self.previous_reply = reply
+        is_rejection = b'"rejected"' in reply
+        if status == 200:
+            self.latest_replies[is_rejection] = reply
         if self.has_fault():
             return web.Response(status=502)
         if self.has_fault():
-            return web.Response(body=other_reply)
+            return web.Response(body=self.latest_replies[not is_rejection])
         return web.Response(status=status, body=alter_message(reply) if self.has_fault() else reply)
 
 
