@@ -329,9 +329,8 @@ class ReturnTests(BankTestCase):
         result = await self.beta.return_transfer(outcome["receipt_id"], "AC04")
         self.assertEqual(await self.beta.return_transfer(outcome["receipt_id"], "AC04"), result)
         await self.assert_error(self.beta, request, {"reason": "AC01"}, "conflict")
-        await self.assert_error(
-            self.beta, f"PUT {receipt_path}/return", {"reason": "AC04"}, "conflict"
-        )
+        plain_request = ("PUT", f"{receipt_path}/return", {"reason": "AC04"})
+        self.assertEqual(await self.beta.send_request(*plain_request), result)
         refund = {"amount": "0.01"}
         await self.assert_error(
             self.beta, f"PUT {receipt_path}/refunds/3", refund, "invalid_refund"
@@ -449,8 +448,23 @@ class RestoreTests(BankTestCase):
         [event] = await list_transfers(self.beta, self.uetr)
         self.assert_fields(event, entry={"kind": "unmatched"}, sender=self.dealer.account)
         self.assert_fields(
-            await self.beta.return_transfer(event["id"], "MS03"), to=self.alpha.account
+            await self.beta.return_transfer(event["id"], "MD07"), to=self.alpha.account
         )
+        [event] = await list_transfers(self.alpha, self.uetr)
+        self.assert_fields(event["entry"], kind="return", uetr=self.uetr, reason="MS03")
+
+    async def test_exchange_that_is_recovered_without_a_quote_gets_its_return(self) -> None:
+        outcome = await self.alpha.send_payment(self.uetr, build_payment(PHONE))
+        lose_sent_payment(self.uetr)
+        with stop_hook(network.dealer):
+            await self.assert_error(
+                self.alpha, f"PUT {self.path}", build_payment(PHONE), "peer_unavailable"
+            )
+            self.assertEqual(await self.alpha.send_request("GET", self.path), outcome)
+        [credit] = await list_transfers(self.beta, self.uetr)
+        await self.beta.return_transfer(credit["id"], "MD07")
+        [event] = await list_transfers(self.alpha, self.uetr)
+        self.assert_fields(event["entry"], kind="return", uetr=self.uetr, reason="MD07")
 
 
 class DirectoryTests(BankTestCase):

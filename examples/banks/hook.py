@@ -74,7 +74,15 @@ def run_hook(host: str, port: int, secret_path: Path, get_answer: Callable[[Json
 
     application = web.Application()
     application.router.add_post("/", handle_request)
-    web.run_app(application, host=host, port=port, print=None, access_log=None, backlog=4096)
+    web.run_app(
+        application,
+        host=host,
+        port=port,
+        print=None,
+        access_log=None,
+        backlog=4096,
+        reuse_port=True,
+    )
 
 
 if __name__ == "__main__":

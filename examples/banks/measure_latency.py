@@ -18,6 +18,8 @@ from demo import PHONE, build_payment
 from network import Network, Options, start_network
 
 PROBE_RATE = 100
+# One Python proxy needs a whole core for 1,000 requests/s.
+WORKER_COUNT = 4
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 ANSWER_METRIC = "tilbury_participant_request_seconds_sum"
 
@@ -117,7 +119,9 @@ def run_command() -> None:
     parser.add_argument("--round-trip-ms", type=float, default=100)
     parser.add_argument("--duration-s", type=int, default=20)
     arguments = parser.parse_args()
-    options = Options(replica_count=2, round_trip_ms=arguments.round_trip_ms)
+    options = Options(
+        replica_count=2, worker_count=WORKER_COUNT, round_trip_ms=arguments.round_trip_ms
+    )
     with start_network(arguments.tilbury, options) as network:
         asyncio.run(measure_loads(network, arguments))
 

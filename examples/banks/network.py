@@ -36,6 +36,8 @@ class Options:
     slot_ms: int = 750
     round_trip_ms: float = 0
     fault_rate: float = 0
+    # The number of processes that share the port of each hook and each proxy.
+    worker_count: int = 1
     hook_script: str = "hook.py"
 
 
@@ -228,6 +230,8 @@ class Network:
         hook_script = str(SOURCE_DIRECTORY / self.options.hook_script)
         command = [sys.executable, hook_script, participant.host, str(HOOK_PORT), f"{name}.secret"]
         participant.hook = self.start_process(f"{name}-hook", command, participant.host, HOOK_PORT)
+        for index in range(1, self.options.worker_count):
+            self.start_process(f"{name}-hook-{index}", command, participant.host, HOOK_PORT)
         for index in range(self.options.replica_count):
             host = participant.host[:-1] + str(index + 1)
             command = self.build_service_command(participant, host)
@@ -244,7 +248,8 @@ class Network:
             *["--round-trip-ms", str(self.options.round_trip_ms)],
             *["--fault-rate", str(self.options.fault_rate)],
         ]
-        self.start_process(f"{name}-proxy", command, participant.host, PROXY_PORT)
+        for index in range(self.options.worker_count):
+            self.start_process(f"{name}-proxy-{index}", command, participant.host, PROXY_PORT)
 
 
 @contextmanager

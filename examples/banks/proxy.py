@@ -85,6 +85,7 @@ def run_proxy() -> None:
         print=None,
         access_log=None,
         backlog=4096,
+        reuse_port=True,
     )
 
 

@@ -8,7 +8,8 @@ use std::collections::HashMap;
 use axum::http::StatusCode;
 use tilbury_payer::{FinalReceipt, OrderId};
 use tilbury_service::{
-    Result, ReturnOutcome, ReturnRequest, ServiceError, load_asset, require_receipt, return_receipt, send_return,
+    ReasonCode, Result, ReturnOutcome, ReturnRequest, ServiceError, load_asset, require_receipt, resolve_customer,
+    return_receipt, send_return,
 };
 use tilbury_types::{TransactionId, Transfer};
 
@@ -18,7 +19,7 @@ use crate::identifiers::{Bic, Uetr};
 use crate::messages::ProposalRequest;
 use crate::payment::Entry;
 use crate::reference::{PaymentReference, decrypt_reason};
-use crate::store::{Decision, ReceivedProposal, SentPayment};
+use crate::store::{ReceivedProposal, SentPayment};
 
 fn format_credit_match(debtor_agent: &Bic, uetr: Uetr) -> String {
     format!("credit {debtor_agent} {uetr}")
@@ -90,9 +91,9 @@ impl Bank {
                 is_match.then(|| (format_credit_match(debtor_agent, uetr), entry))
             }
             PaymentReference::Return(uetr, encrypted_reason) => {
-                let SentPayment { request, decision, .. } = rows.sent_payments.get(&uetr)?;
-                let is_match = matches!(decision, Some(Decision::Transfer { .. } | Decision::Exchange { .. }))
-                    && receipt.receipt.sender == request.proposal.receiver_account
+                // The row's decision does not matter: after a restore, that of a paid exchange can be to cancel.
+                let request = &rows.sent_payments.get(&uetr)?.request;
+                let is_match = receipt.receipt.sender == request.proposal.receiver_account
                     && amount == request.proposal.payment.amount;
                 let reason = decrypt_reason(encrypted_reason, &request.salt)?;
                 let entry = Entry::Return { uetr, reason, payment: request.proposal.payment.clone() };
@@ -143,17 +144,27 @@ impl Bank {
         let rows = self.fetch_named_rows(&receipts).await?;
         let entry = self.match_receipts(&rows, &receipts).await?.pop().flatten();
         let [receipt] = &receipts;
-        let acceptance = self.find_reference(receipt).and_then(|reference| rows.find_acceptance(receipt, reference));
-        let (Some(Entry::Credit { uetr, .. }), Some(ProposalRequest { proposal, salt, .. })) = (entry, acceptance)
-        else {
+        let Some(reference @ PaymentReference::Payment(uetr, _)) = self.find_reference(receipt) else {
             return return_receipt(payer, receipt, request).await;
         };
-        if request.to.is_some_and(|to| to != proposal.sender_account) {
-            let message = format!("`to` must be {}, the account of the debtor's institution", proposal.sender_account);
-            return Err(ServiceError::from_invalid_input(message));
-        }
-        let reference = PaymentReference::for_return(uetr, request.reason, salt);
-        send_return(payer, receipt, proposal.sender_account, request.reason, reference.to_bytes()).await
+        let (to, reason, reference) = match (entry, rows.find_acceptance(receipt, reference)) {
+            (Some(Entry::Credit { .. }), Some(ProposalRequest { proposal, salt, .. })) => {
+                let to = proposal.sender_account;
+                if request.to.is_some_and(|requested_account| requested_account != to) {
+                    let message = format!("`to` must be {to}, the account of the debtor's institution");
+                    return Err(ServiceError::from_invalid_input(message));
+                }
+                (to, request.reason, PaymentReference::for_return(uetr, request.reason, salt))
+            }
+            // A restore has lost the acceptance. The sender's row can still name the debtor.
+            _ if !rows.acceptances.contains_key(&uetr) => {
+                let to = resolve_customer(payer, receipt, &request).await?;
+                (to, ReasonCode::NOT_SPECIFIED, PaymentReference::Return(uetr, None))
+            }
+            // It is a second or an inexact transfer, whose return must not look like that of the payment.
+            _ => return return_receipt(payer, receipt, request).await,
+        };
+        send_return(payer, receipt, to, reason, reference.to_bytes()).await
     }
 
     /// Returns the receipt that has credited the payment `uetr` of `debtor_agent`.

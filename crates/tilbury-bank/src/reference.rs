@@ -19,7 +19,8 @@ pub enum PaymentReference {
     /// `FXP/UETR`: the price that the sender pays a dealer.
     Price(Uetr),
     /// `RTN/UETR/REASON`: a return, with its reason encrypted, because a code such as "deceased" describes a person.
-    Return(Uetr, [u8; 4]),
+    /// A receiver that lacks the proposal cannot encrypt, and writes `RTN/UETR`.
+    Return(Uetr, Option<[u8; 4]>),
 }
 
 /// Encrypts or decrypts a reason with the `salt` of its payment's proposal, which only the two institutions know.
@@ -29,8 +30,8 @@ fn apply_pad(bytes: [u8; 4], salt: &Hash) -> [u8; 4] {
 }
 
 /// Returns the reason in a [`PaymentReference::Return`], if its bytes decrypt to one.
-pub(crate) fn decrypt_reason(bytes: [u8; 4], salt: &Hash) -> Option<ReasonCode> {
-    ReasonCode::from_bytes(apply_pad(bytes, salt))
+pub(crate) fn decrypt_reason(bytes: Option<[u8; 4]>, salt: &Hash) -> Option<ReasonCode> {
+    bytes.map_or(Some(ReasonCode::NOT_SPECIFIED), |bytes| ReasonCode::from_bytes(apply_pad(bytes, salt)))
 }
 
 fn decode_bytes<const SIZE: usize>(text: &str) -> Option<[u8; SIZE]> {
@@ -43,7 +44,7 @@ impl PaymentReference {
     }
 
     pub(crate) fn for_return(uetr: Uetr, reason: ReasonCode, salt: &Hash) -> Self {
-        Self::Return(uetr, apply_pad(reason.to_bytes(), salt))
+        Self::Return(uetr, Some(apply_pad(reason.to_bytes(), salt)))
     }
 
     /// Returns the content of `reference`, if it has one of these forms.
@@ -53,7 +54,8 @@ impl PaymentReference {
         match fields[..] {
             ["PAY", uetr, hash] => Some(Self::Payment(uetr.parse().ok()?, decode_bytes(hash)?)),
             ["FXP", uetr] => Some(Self::Price(uetr.parse().ok()?)),
-            ["RTN", uetr, reason] => Some(Self::Return(uetr.parse().ok()?, decode_bytes(reason)?)),
+            ["RTN", uetr, reason] => Some(Self::Return(uetr.parse().ok()?, Some(decode_bytes(reason)?))),
+            ["RTN", uetr] => Some(Self::Return(uetr.parse().ok()?, None)),
             _ => None,
         }
     }
@@ -69,7 +71,8 @@ impl PaymentReference {
         match self {
             Self::Payment(_, hash) => format!("PAY/{uetr}/{}", BASE64_URL_SAFE_NO_PAD.encode(hash)),
             Self::Price(_) => format!("FXP/{uetr}"),
-            Self::Return(_, reason) => format!("RTN/{uetr}/{}", BASE64_URL_SAFE_NO_PAD.encode(reason)),
+            Self::Return(_, None) => format!("RTN/{uetr}"),
+            Self::Return(_, Some(reason)) => format!("RTN/{uetr}/{}", BASE64_URL_SAFE_NO_PAD.encode(reason)),
         }
     }
 
@@ -101,7 +104,8 @@ mod tests {
                 "PAY/eb6305c91f7f49deaed016487c27b42d/__________________________8",
             ),
             (PaymentReference::Price(uetr), "FXP/eb6305c91f7f49deaed016487c27b42d"),
-            (PaymentReference::Return(uetr, [0; 4]), "RTN/eb6305c91f7f49deaed016487c27b42d/AAAAAA"),
+            (PaymentReference::Return(uetr, None), "RTN/eb6305c91f7f49deaed016487c27b42d"),
+            (PaymentReference::Return(uetr, Some([0; 4])), "RTN/eb6305c91f7f49deaed016487c27b42d/AAAAAA"),
         ] {
             assert_eq!(reference.to_text(), expected_text);
             assert_eq!(PaymentReference::parse(&reference.into()), Some(reference));
@@ -115,7 +119,7 @@ mod tests {
         else {
             unreachable!()
         };
-        assert_ne!(bytes, reason.to_bytes());
+        assert_ne!(bytes.unwrap(), reason.to_bytes());
         assert_eq!(decrypt_reason(bytes, &Hash([1; 32])), Some(reason));
         assert_eq!(decrypt_reason(bytes, &Hash([2; 32])), None);
     }

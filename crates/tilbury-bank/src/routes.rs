@@ -112,6 +112,8 @@ impl Bank {
             .with_state(self.clone());
         ServiceExtension {
             router,
+            // The service's own handler would publish the reason, and the debtor's bank could not match its reference.
+            return_route: Some(put(return_transfer).with_state(self.clone())),
             document: Document::openapi(),
             recorder: self.0.recorder.clone(),
             annotator: Some(Arc::new(self.clone())),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::Router;
+use axum::routing::MethodRouter;
 use futures_util::future::BoxFuture;
 use tilbury_payer::FinalReceipt;
 use utoipa::openapi::OpenApi;
@@ -24,6 +25,8 @@ pub trait ReceiptAnnotator: Send + Sync {
 pub struct ServiceExtension {
     /// Their handlers.
     pub router: Router,
+    /// Replaces the handler of `/v1/receipts/{id}/return`.
+    pub return_route: Option<MethodRouter>,
     /// Their description.
     pub document: OpenApi,
     /// Has their own metrics, to which the service adds its.

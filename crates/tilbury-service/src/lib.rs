@@ -48,7 +48,7 @@ pub use crate::input::{Body, Path, load_asset, parse_amount, resolve_asset};
 pub use crate::queries::require_receipt;
 pub use crate::reason::ReasonCode;
 pub use crate::recorder::ServiceRecorder;
-pub use crate::returns::{ReturnOutcome, ReturnRequest, return_receipt, send_return};
+pub use crate::returns::{ReturnOutcome, ReturnRequest, resolve_customer, return_receipt, send_return};
 
 /// Maximum size of a request's body.
 const MAX_BODY_SIZE: usize = 64 * 1024;
@@ -85,6 +85,10 @@ pub async fn serve_requests(
         Extension(Arc::new(Semaphore::new(feed::MAX_FEED_COUNT))),
         Extension(extension.annotator),
     );
+    let return_route = match extension.return_route {
+        Some(route) => route.with_state(()),
+        None => put(returns::put_return),
+    };
     let router = Router::new()
         .route("/v1/payouts/{key}", put(payouts::put_payout).get(orders::get_order))
         .route("/v1/payouts/{key}/cancellation", put(orders::put_cancellation))
@@ -100,7 +104,7 @@ pub async fn serve_requests(
         .route("/v1/receipts/{id}", get(queries::get_receipt))
         .route("/v1/receipts/{id}/proof", get(queries::get_receipt_proof))
         .route("/v1/receipts/{id}/refunds/{number}", put(payouts::put_refund))
-        .route("/v1/receipts/{id}/return", put(returns::put_return))
+        .route("/v1/receipts/{id}/return", return_route)
         .route("/v1/accounts/{address}", get(queries::get_account))
         .route("/v1/accounts/{address}/proof", get(queries::get_account_proof))
         .route("/v1/feed", post(feed::open_feed).layer(feed_layers))

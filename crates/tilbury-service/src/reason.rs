@@ -16,6 +16,9 @@ impl ReasonCode {
     /// "Specific transaction/message amount is greater than allowed maximum."
     pub const AMOUNT_NOT_ALLOWED: Self = Self(*b"AM02");
 
+    /// "Reason has not been specified by agent."
+    pub const NOT_SPECIFIED: Self = Self(*b"MS03");
+
     /// Returns the code with the ASCII characters `bytes`, if they are capital letters or digits.
     pub fn from_bytes(bytes: [u8; 4]) -> Option<Self> {
         bytes.iter().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit()).then_some(Self(bytes))

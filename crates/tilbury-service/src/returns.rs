@@ -99,8 +99,8 @@ pub async fn send_return(
     Ok(ReturnOutcome { status: "returned", reason, to, amount, id: receipt.id, height: height.0, timestamp_ms })
 }
 
-/// Returns the payment `original` to its sender, or to the customer of its exchange, with a reference that names its receipt.
-pub async fn return_receipt(client: &Payer, original: &FinalReceipt, request: ReturnRequest) -> Result<ReturnOutcome> {
+/// Returns the account to which `request` sends the payment `original`: its sender, or the customer of its exchange.
+pub async fn resolve_customer(client: &Payer, original: &FinalReceipt, request: &ReturnRequest) -> Result<Address> {
     let to = match request.to {
         Some(to) => to,
         None => client.fetch_customer(original).await.map_err(|error| {
@@ -116,6 +116,12 @@ pub async fn return_receipt(client: &Payer, original: &FinalReceipt, request: Re
         let message = "the payment was made by or for this account itself, so it has nobody to return to";
         return Err(ServiceError::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_refund", message));
     }
+    Ok(to)
+}
+
+/// Returns the payment `original` to the account of [`resolve_customer`], with a reference that names its receipt.
+pub async fn return_receipt(client: &Payer, original: &FinalReceipt, request: ReturnRequest) -> Result<ReturnOutcome> {
+    let to = resolve_customer(client, original, &request).await?;
     let reference = ReturnReference { id: original.receipt.id, reason: request.reason };
     send_return(client, original, to, request.reason, reference.to_bytes()).await
 }
