@@ -214,6 +214,34 @@ class Checks:
         check_equal(balances, [split_balance, split_balance + 91 + Decimal("0.01") * BULK_COUNT])
         check_equal(len(set(list_texts(second, "UETR"))), BULK_COUNT)
 
+    async def check_limited_key(self) -> None:
+        """Restarts Alpha's replicas with a limited key, whose refusals must be final.
+
+        `self.session` must have no connection to them yet.
+        """
+        network, urls = self.network, self.alpha.urls
+        add_key = ["account", "add-key", network.generate_key("limited.key"), *network.chain]
+        add_key += ["--key", "alpha.key", "--fee-asset", "USD", "--until", "2100-01-01T00:00Z"]
+        network.run_tilbury(*add_key, "--limit", "EUR:500:1000")
+        for replica in network.alpha.replicas:
+            replica.command[replica.command.index("alpha.key")] = "limited.key"
+            replica.command += ["--account", self.alpha.account]
+        network.alpha.restart_replicas()
+        initial_balance = self.fetch_balance(network.beta, "EUR")
+
+        async def post_payment(index: int, content: bytes) -> str:
+            [status] = list_statuses((await self.post_message(urls[index % 2], content))[1])
+            return status
+
+        amounts = ["501", *["400"] * 5]
+        contents = [write_credit_transfers([build_transaction(it)]) for it in amounts]
+        statuses = await asyncio.gather(*map(post_payment, range(6), contents))
+        check_equal(statuses[0], "RJCT AM02")
+        check_equal(sorted(statuses[1:]), ["ACSC"] * 2 + ["RJCT AM14"] * 3)
+        network.run_tilbury(*add_key, "--limit", "EUR:9000:9000")
+        check_equal(await asyncio.gather(*map(post_payment, range(1, 7), contents)), statuses)
+        check_equal(self.fetch_balance(network.beta, "EUR") - initial_balance, 800)
+
     async def run_checks(self) -> None:
         _, exchange_uetr = await self.check_payments()
         await self.check_returns(exchange_uetr)
@@ -229,6 +257,8 @@ class Checks:
 async def check_network(network: Network) -> None:
     async with create_session(network.token) as session:
         await Checks(network, session).run_checks()
+    async with create_session(network.token) as session:
+        await Checks(network, session).check_limited_key()
 
 
 if __name__ == "__main__":

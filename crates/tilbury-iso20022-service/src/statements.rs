@@ -63,11 +63,10 @@ fn parse_time_ms(name: &str, text: &str) -> Result<u64> {
 }
 
 impl StatementQuery {
-    fn parse_period_ms(&self) -> Result<Range<u64>> {
+    fn parse_period_ms(&self, now_ms: u64) -> Result<Range<u64>> {
         let start_ms = parse_time_ms("since", &self.since)?;
         let end_ms = self.until.as_ref().map(|text| parse_time_ms("until", text)).transpose()?;
-        let now_ms = get_unix_time_ms();
-        if start_ms >= end_ms.unwrap_or(now_ms) || end_ms > Some(now_ms) {
+        if end_ms.is_some_and(|end_ms| end_ms <= start_ms) || end_ms.unwrap_or(start_ms) > now_ms {
             return Err(ServiceError::from_invalid_input("since must precede until, and neither may be in the future"));
         }
         Ok(start_ms..end_ms.unwrap_or(u64::MAX))
@@ -177,7 +176,7 @@ pub(crate) async fn get_statement(
     query: std::result::Result<Query<StatementQuery>, QueryRejection>,
 ) -> Result<Xml> {
     let Query(query) = query.map_err(|error| ServiceError::from_invalid_input(error.body_text()))?;
-    let period_ms = query.parse_period_ms()?;
+    let period_ms = query.parse_period_ms(get_unix_time_ms())?;
     let payer = bank.get_payer();
     let (account, asset) = (payer.get_account(), resolve_asset(payer, &query.asset).await?);
     let permit = permits.acquire_owned().await;
@@ -211,4 +210,24 @@ pub(crate) async fn get_statement(
         write_statement(&generate_header(), &statement)
     });
     message.await.map(Xml).map_err(describe_unrepresentable)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn period_can_start_or_end_in_the_current_millisecond_and_no_later() {
+        let format_time = |time_ms: u64| format!("1970-01-01T00:00:00.{time_ms:03}Z");
+        let parse_period = |start_ms: u64, end_ms: Option<u64>| {
+            let query =
+                StatementQuery { asset: "EUR".into(), since: format_time(start_ms), until: end_ms.map(format_time) };
+            query.parse_period_ms(5).ok()
+        };
+        assert_eq!(parse_period(5, None), Some(5..u64::MAX));
+        assert_eq!(parse_period(4, Some(5)), Some(4..5));
+        for (start_ms, end_ms) in [(6, None), (4, Some(6)), (4, Some(4)), (4, Some(3))] {
+            assert_eq!(parse_period(start_ms, end_ms), None, "{start_ms} to {end_ms:?}");
+        }
+    }
 }
