@@ -69,9 +69,12 @@ const SMALL_ORDER_COORDINATES: [[u8; 32]; 7] = [
 /// It compares encodings, because decompressing the point would cost 3 µs per key.
 #[inline]
 pub fn is_small_order_key(public_key: &[u8; 32]) -> bool {
-    let mut coordinate = *public_key;
-    coordinate[31] &= 0x7f;
-    SMALL_ORDER_COORDINATES.contains(&coordinate)
+    // Masking the sign in a copy of the key would stall store forwarding. The first bytes reject nearly every key.
+    SMALL_ORDER_COORDINATES.iter().any(|coordinate| {
+        coordinate[..4] == public_key[..4]
+            && coordinate[..31] == public_key[..31]
+            && coordinate[31] == public_key[31] & 0x7f
+    })
 }
 
 impl Ed25519Signature {

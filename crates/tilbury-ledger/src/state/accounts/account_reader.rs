@@ -10,10 +10,11 @@ use super::path::{PathPrefix, compute_path_prefixes};
 use super::rows::Rows;
 use super::shard::Shard;
 use crate::account::Account;
-use crate::parallel::PREFETCH_GROUP_LENGTH;
 
 /// The row index of an account that the store lacks.
 pub(super) const NEW_ROW: u32 = u32::MAX;
+/// Number of accounts that are looked up together. A group waits for the latency of memory three times.
+const GROUP_LENGTH: usize = 256;
 /// Number of entries of the cache in [`list_distinct_addresses`].
 const RECENT_ADDRESS_COUNT: usize = 1 << 12;
 
@@ -101,11 +102,10 @@ impl AccountReader<'_> {
         let mut prefetches = PrefetchList::default();
         let get_rows = |prefix: &PathPrefix| &*self.shards[prefix.get_shard_index()];
         // Each loop needs the memory that the previous one has prefetched.
-        for (addresses, prefixes) in addresses.chunks(PREFETCH_GROUP_LENGTH).zip(prefixes.chunks(PREFETCH_GROUP_LENGTH))
-        {
+        for (addresses, prefixes) in addresses.chunks(GROUP_LENGTH).zip(prefixes.chunks(GROUP_LENGTH)) {
             prefixes.iter().for_each(|prefix| get_rows(prefix).locate_slots(*prefix, &mut prefetches));
             prefetches.prefetch_values();
-            let mut guesses = [None; PREFETCH_GROUP_LENGTH];
+            let mut guesses = [None; GROUP_LENGTH];
             for (guess, prefix) in guesses.iter_mut().zip(prefixes) {
                 let rows = get_rows(prefix);
                 *guess = rows.guess_row(*prefix).map(|row_index| (row_index, rows.get_newest(row_index)));
