@@ -33,7 +33,7 @@ fn build_pool(name: &'static str, threads_per_core: usize) -> ThreadPool {
 
 /// Returns the worker threads if they pay for `work_count` transactions or accounts.
 pub(crate) fn find_pool(work_count: usize) -> Option<&'static ThreadPool> {
-    (work_count >= MIN_PARALLEL_WORK_COUNT).then(|| &*THREAD_POOL)
+    (work_count >= MIN_PARALLEL_WORK_COUNT).then(|| &*THREAD_POOL).filter(|pool| pool.has_threads())
 }
 
 /// Sorts `items`, on the worker threads if they are many. It may reorder items with equal keys.

@@ -14,6 +14,8 @@ use crate::parallel::{fill_results, find_pool};
 const MAX_PREPARED_COUNT: usize = 16;
 /// With this many prepared items, finishing comes first, so that little of it is left at the end.
 const SUFFICIENT_PREPARED_COUNT: usize = 8;
+/// With this many items to finish, none is prepared. It bounds their memory while the workers get no core.
+const MAX_FINISHING_COUNT: usize = 8;
 
 enum StageTask<'a, T, P, E, R> {
     Prepare(T, SyncSender<P>),
@@ -29,7 +31,11 @@ struct Queues<'a, T, P, E, R> {
 
 impl<'a, T, P, E, R> Queues<'a, T, P, E, R> {
     fn take_task(&mut self) -> Option<StageTask<'a, T, P, E, R>> {
-        let max_count = if self.finishing.is_empty() { MAX_PREPARED_COUNT } else { SUFFICIENT_PREPARED_COUNT };
+        let max_count = match self.finishing.len() {
+            0 => MAX_PREPARED_COUNT,
+            1..MAX_FINISHING_COUNT => SUFFICIENT_PREPARED_COUNT,
+            _ => 0,
+        };
         let task = self.preparing.pop_front_if(|_| self.prepared_count < max_count);
         self.prepared_count += usize::from(task.is_some());
         task.or_else(|| self.finishing.pop_front())
@@ -116,6 +122,21 @@ mod tests {
             let results =
                 run_pipeline(Vec::from_iter(0..item_count), work_count, prepare, execute, |index, it| (index, it));
             assert_eq!(results, Vec::from_iter((0..item_count).map(|index| (index, (2 * index, index)))));
+        }
+    }
+
+    #[test]
+    fn finishing_comes_first_once_enough_items_are_prepared_or_many_are_unfinished() {
+        let cases = [(0, 15, Some(true)), (0, 16, None), (7, 7, Some(true)), (1, 8, Some(false)), (8, 0, Some(false))];
+        for (finishing_count, prepared_count, expected_preparation) in cases {
+            let mut results = vec![None::<()>; finishing_count];
+            let mut queues = Queues::<(), (), (), ()> {
+                preparing: [StageTask::Prepare((), sync_channel(1).0)].into(),
+                finishing: results.iter_mut().map(|result| StageTask::Finish(0, (), result)).collect(),
+                prepared_count,
+            };
+            let is_preparation = queues.take_task().map(|task| matches!(task, StageTask::Prepare(..)));
+            assert_eq!(is_preparation, expected_preparation, "{finishing_count} to finish, {prepared_count} prepared");
         }
     }
 

@@ -74,6 +74,11 @@ impl ThreadPool {
         Self { state, thread_count }
     }
 
+    /// Returns whether any thread has started.
+    pub fn has_threads(&self) -> bool {
+        self.thread_count > 0
+    }
+
     /// Calls `run_caller`, which can request that other threads call `work`. It then cancels the requests that no thread
     /// has taken, and waits for the other calls of `work`. So `run_caller` must finish whatever no helper has begun.
     ///

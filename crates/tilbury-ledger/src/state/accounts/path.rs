@@ -62,6 +62,14 @@ impl PathPrefix {
     pub(super) fn compute_table_hash(self) -> u64 {
         self.to_leaf_key(0).compute_table_hash()
     }
+
+    /// Returns the hash for a table with the accounts of all shards. It is not for a prefix from [`Self::from_short_path`].
+    ///
+    /// [`Self::compute_table_hash`] omits the shard, so each further colliding address would cost only 2^32 hashes there.
+    #[inline]
+    pub(super) fn compute_full_hash(self) -> u64 {
+        hash_words(self.0, self.0.swap_bytes())
+    }
 }
 
 pub(crate) fn compute_path_prefixes(mut addresses: impl ExactSizeIterator<Item = Address>) -> Vec<PathPrefix> {
