@@ -296,6 +296,8 @@ impl Gateway {
             } else {
                 Some(ImportSources::Urls(GatewayPool::new(urls)?))
             },
+            // The operator's sources exclude the peers.
+            replayer: node.create_replayer().filter(|_| urls.is_empty()),
             stores,
             archive,
             local: self.receipts.clone(),

@@ -83,6 +83,14 @@ pub enum NodeError {
     /// Another part of the node has stopped, because of a shutdown or an earlier error.
     #[error("the node has stopped")]
     Stopped,
+    /// A second ledger does not fit beside the node's own.
+    #[error("a second ledger needs {needed_bytes} bytes of memory, and {available_bytes} are available")]
+    InsufficientMemory {
+        /// The free memory of the machine, or of the node's control group.
+        available_bytes: u64,
+        /// The estimated memory of the ledger.
+        needed_bytes: u64,
+    },
 }
 
 impl From<StorageError> for NodeError {

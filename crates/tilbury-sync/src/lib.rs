@@ -36,7 +36,7 @@ pub use download::PrefetchedBlocks;
 pub use interface::{HeldBatches, Import, SyncConfig, SyncEffect, SyncInput};
 pub use jobs::{SyncJob, SyncJobId, SyncJobResult};
 pub use memory_store::MemoryStore;
-pub use protocol::{Catalog, FRAGMENT_SIZE, Inventory, Request, SnapshotOffer, SyncMessage};
+pub use protocol::{BatchPage, Catalog, FRAGMENT_SIZE, Inventory, Request, SnapshotOffer, SyncMessage};
 pub use retention::HistoryRetention;
 pub use store::{StoreResult, SyncStore, VerifiedSnapshot};
 pub use trust::{Trust, TrustTimes};

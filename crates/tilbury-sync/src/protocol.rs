@@ -178,10 +178,13 @@ pub(crate) struct BlockRange {
     pub(crate) anchor_link: Option<Link>,
 }
 
+/// The response to [`Request::Batches`].
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct BatchPage {
-    pub(crate) block: Option<Block>,
-    pub(crate) batches: Vec<Vec<u8>>,
+pub struct BatchPage {
+    /// It is present if the request starts at the first batch.
+    pub block: Option<Block>,
+    /// The encodings of consecutive batches.
+    pub batches: Vec<Vec<u8>>,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]

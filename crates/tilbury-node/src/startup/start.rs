@@ -143,8 +143,16 @@ pub(crate) async fn start_with_recovery(
         trusted_block: sync_config.trusted_block,
         is_mesh_closed,
     }));
-    let node =
-        NodeHandle { supervisor, view, stores, network, peer_receipts, submitter, driver_thread: Arc::default() };
+    let node = NodeHandle {
+        supervisor,
+        view,
+        stores,
+        network,
+        peer_receipts,
+        allocations_file: config.allocations_file.clone(),
+        submitter,
+        driver_thread: Arc::default(),
+    };
     admin::start_admin_server(
         &node,
         admin_listener,

@@ -53,7 +53,12 @@ impl PeerReceiptClient {
     /// Returns the unverified response of `peer` to [`Request::Receipts`], or `None` if it has no gateway, cannot read
     /// that page or is silent. It is safe to cancel.
     pub async fn fetch_page(&self, peer: NetworkKey, first_height: Height, first_index: u32) -> Option<Vec<u8>> {
-        let (id, request) = (rand::random::<u64>() | ID_FLAG, Request::Receipts { first_height, first_index });
+        self.fetch_response(peer, Request::Receipts { first_height, first_index }).await
+    }
+
+    /// As [`Self::fetch_page`], for any `request`.
+    pub(super) async fn fetch_response(&self, peer: NetworkKey, request: Request) -> Option<Vec<u8>> {
+        let id = rand::random::<u64>() | ID_FLAG;
         let (sender, mut messages) = mpsc::unbounded_channel();
         {
             let mut requests = self.requests.lock();

@@ -29,6 +29,57 @@ fn gateway_imports_the_receipts_that_it_skipped_while_their_holder_was_paused() 
     wait_until("the gateway has the receipt", || fetch_json(&node, &payment_path)["state"] == "final");
 }
 
+/// Starts a network whose only holder of old blocks is its first validator, which has no gateway.
+fn start_with_archive(workspace: &Workspace) -> Network<'_> {
+    let mut network = Network::assemble_traced(workspace, "", SHORT_RETENTION);
+    network.validators[0].set_config("storage.archive = true");
+    network.start_archives_first(0);
+    network
+}
+
+/// Starts the stopped gateway while the holder is paused, and expects the receipt of `payment_path` once that continues.
+fn assert_recovers_receipt(network: &mut Network, payment_path: &str) {
+    wait_for_pruning(&network.validators[1..]);
+    let archive = &network.validators[0];
+    archive.send_signal(Signal::Stop);
+    let gateway = &mut network.gateway;
+    gateway.start_process();
+    wait_until("the gateway reports its gap", || fetch_missing_ranges(gateway)[0].is_object());
+    // Its later snapshots make the one from before the gap due for deletion.
+    gateway.wait_for_blocks(32);
+    assert_eq!(fetch_json(gateway, payment_path)["state"], "unknown");
+    archive.send_signal(Signal::Continue);
+    wait_until("the gateway has the receipt", || fetch_json(gateway, payment_path)["state"] == "final");
+    wait_until("the gateway has no gap", || fetch_missing_ranges(gateway) == json!([]));
+}
+
+#[test]
+fn only_gateway_executes_the_blocks_that_it_skipped_while_their_holder_was_paused() {
+    let workspace = Workspace::create();
+    let mut network = start_with_archive(&workspace);
+    wait_until("the gateway has a snapshot", || !network.gateway.list_data_files("snapshots", "snapshot").is_empty());
+    network.gateway.stop_process();
+    let (data_path, copy_path) = (network.gateway.get_path("data"), network.gateway.get_path("data-copy"));
+    assert!(std::process::Command::new("cp").arg("-a").args([&data_path, &copy_path]).status().unwrap().success());
+    // A payment needs a gateway, so this one forgets it afterwards.
+    network.gateway.start_process();
+    network.gateway.wait_for_blocks(4);
+    let payment_path = format!("/v1/transactions/{}", network.pay_merchant("7")["id"].as_str().unwrap());
+    network.gateway.wipe_disk();
+    std::fs::rename(copy_path, data_path).unwrap();
+    network.gateway.remove_config_key("allocations_file");
+    assert_recovers_receipt(&mut network, &payment_path);
+}
+
+#[test]
+fn only_gateway_executes_the_skipped_blocks_from_genesis_after_it_lost_its_disk() {
+    let workspace = Workspace::create();
+    let mut network = start_with_archive(&workspace);
+    let payment_path = format!("/v1/transactions/{}", network.pay_merchant("7")["id"].as_str().unwrap());
+    network.gateway.wipe_disk();
+    assert_recovers_receipt(&mut network, &payment_path);
+}
+
 #[test]
 fn empty_archive_reports_and_downloads_the_blocks_below_its_snapshot() {
     let workspace = Workspace::create();

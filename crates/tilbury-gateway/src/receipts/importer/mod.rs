@@ -1,6 +1,8 @@
-//! The task that fills the gaps of the local receipts from other gateways, and prunes what it has imported.
+//! The task that fills the gaps of the local receipts from other gateways or by a replay, and prunes what it has imported.
 //!
 //! The sources are untrusted: a block is stored only if its receipts hash to the `receipts_root` of this node's header.
+
+mod replay;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,10 +12,12 @@ use std::time::Duration;
 use tilbury_api::{ExportedBlock, HeightRange};
 use tilbury_archive::Coverage;
 use tilbury_client::GatewayError;
+use tilbury_node::{BlockReplayer, NodeError};
 use tilbury_storage::{HistoryStore, StorageError};
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{ChainParameters, Height, Receipt};
 
+use self::replay::ReplaySchedule;
 use crate::archive::ArchiveLookups;
 use crate::chain_tips::ChainTips;
 use crate::receipts::fork_check::ForkCheck;
@@ -43,6 +47,8 @@ enum ImportError {
     MissingHeader(Height),
     #[error(transparent)]
     Limit(#[from] ImportLimit),
+    #[error(transparent)]
+    Replay(#[from] NodeError),
 }
 
 /// The sources take turns, so that a slow or faulty one cannot keep the others from being asked.
@@ -54,6 +60,8 @@ struct Turns {
 pub(crate) struct ReceiptImporter {
     pub(crate) archive: Option<Arc<ArchiveLookups>>,
     pub(crate) sources: Option<ImportSources>,
+    /// It serves the ranges that no source has.
+    pub(crate) replayer: Option<BlockReplayer>,
     pub(crate) stores: ImportedStores,
     pub(crate) local: Arc<LocalReceipts>,
     pub(crate) fork_check: Arc<ForkCheck>,
@@ -70,6 +78,7 @@ impl ReceiptImporter {
     pub(crate) async fn import_continuously(&mut self) -> Result<std::convert::Infallible, crate::GatewayError> {
         let mut stored_height = self.tips.stored_height.subscribe();
         let (mut previous_ranges, mut turns) = (Vec::new(), Turns { first_index: 0, duration: MIN_TURN_DURATION });
+        let mut replay_schedule = ReplaySchedule::default();
         if let Some(archive) = &self.archive {
             // If the archive does not answer, the other gateways are the only source.
             let _ = archive.wait_for_catalog(&[]).await;
@@ -81,6 +90,7 @@ impl ReceiptImporter {
             let (sources, ranges) = (self.sources.clone(), self.list_required_ranges()?);
             let required_count: u64 = ranges.iter().map(|range| range.last_height.0 - range.first_height.0 + 1).sum();
             metrics::gauge!("tilbury_gateway_missing_receipt_blocks").set(required_count as f64);
+            self.retain_replay_bases(&ranges);
             let Some(sources) = sources.filter(|_| !ranges.is_empty()) else {
                 self.local.last_unavailable_height.fetch_max(height, Ordering::Relaxed);
                 let _ = stored_height.changed().await;
@@ -103,7 +113,9 @@ impl ReceiptImporter {
                 due_ranges.reverse();
             }
             let sources = sources.select_sources().await;
-            if self.import_next_range(&sources, &due_ranges, &mut turns).await? {
+            if self.import_next_range(&sources, &due_ranges, &mut turns).await?
+                || self.replay_next_range(&due_ranges, &mut replay_schedule).await?
+            {
                 self.local.last_unavailable_height.store(last_unrequired_height, Ordering::Relaxed);
             } else {
                 if sources.is_empty() || due_ranges.len() == ranges.len() || ranges == previous_ranges {
