@@ -115,3 +115,22 @@ Seed 5928 loses its quorum again within 9 s of one resume, and that interval is 
   to the start, which is the wrong time after a restart of everyone; it was not measured here.
 - *Dropping a repeated transfer at the second gateway* would save up to half of the backlog's traffic. But the first copy is in a
   peer's batch that this gateway has not verified and does not repeat, so a lying or crashed peer could suppress the transfer.
+
+## A stall of 30 s with 60,000 terminals
+
+The target is normal latency 5 s after a stall of 30 s at 3,000/s, and `stall-reserved-cores` needed 24 s or more. These are single runs. The first three had a quiet machine of 32 cores, and the last had four busy ones.
+
+| seats; terminals | the p99 is below 2.2 s after | the blocks after the two of the stall, in thousands | busy cores during the stall: user; kernel | p99 of the fleet's queue |
+|---|--:|---|--:|--:|
+| 45; 60,000 | over 15 s; the backlog was verified after 27 | 2, 2, 4, 8, 4, 3, 3, 5, 0.5, 10 | 5; **13** | 25 s |
+| the same, with `--shared-verification` | over 15 s; after 22 | 2, 2, 2, 8, 2, 10, 6, 7, 7, 5 | 5; **13** | 19 s |
+| 45; 6,000, with `--shared-verification` | 6 s | 4, 7, 14, 17, 12, 8, 18, 15, 10 | 4; 3 | |
+| 7; 100 | 3 s | 3, 5, 10, 27, 23, 33 | | |
+
+**The terminals saturated the machine before the stall had ended, and not by verifying.** Every unpaid invoice keeps a terminal waiting, so their number grows during a stall. Each asked each of its gateways for its status every 3 to 6 s, on a new connection.
+With 5,000 terminals at 300/s, 13,000 sockets were open, and the terminals opened 1,300 to 1,500 connections per second from the time that they noticed the stall. In production each of those is a TLS handshake, at a gateway that will soon need its cores.
+
+A waiting terminal already follows each gateway's [commit feed](commit-feed.md), which shows a gateway that is ahead without any request. So a gateway whose feed shows the same stall is now probed about once a minute, for the backends that a load balancer hides.
+A gateway without an open feed is probed as before.
+
+The third row has another limit. Its 60 validators verify the backlog's 90,000 signatures on the same 32 cores, of which 27 were busy, so the measured capacity keeps blocks below 18,000. The window itself needs six doublings, which is the 3 s of the last row.

@@ -13,8 +13,11 @@ known, and a busy terminal never chose again. One machine showed a p99 of 2,848,
 | A region beside each URL of the client | It is exact, but deployed terminals have none, and every client's owner must keep it current. |
 | **A header in each of the server's answers** | Chosen. It needs no new message, and payers see it too. |
 
-A statement only adds to the evidence of the distances. If the statements are missing, all equal or all different, the distances decide alone. One wrong combination is worse than the guess: the
-remote gateway names the local domain while a local one names another. The client cannot tell that from true statements behind a load balancer. It then leaves the late gateway by the next rule.
+A statement only adds to the evidence of the distances. If the statements are missing, all equal or all different, the distances decide alone.
+
+At first a statement outranked a distance. One wrong combination was then worse than 0.5.0's guess: the remote gateway names the local domain while a local one names another. Now the distance comes first, and a statement orders
+only gateways that it leaves equal. So the class of distance is always the one that 0.5.0 chose. The price is one true combination: a gateway of the same domain behind a distant load balancer is preferred to a local one of another domain,
+as it was in 0.5.0. The client leaves it by the next rule if it is late.
 
 ## Moving
 
@@ -53,3 +56,21 @@ The command above, on 32 quiet cores. The rows include other changes of the same
 
 **Failover.** 99% of the terminals that lost a connection were current within 0.27 to 0.29 s in five runs, within 4.5 s in one, and within 4.9 s in each of the last three. The median was at most 0.32 s. That figure counts from the latest fault of any kind, so it probably includes
 the time until a capped gateway closed its connections. With 2,200 terminals behind five edges on four busy cores, the p99 after the death of an edge was 1.46 s, in one run.
+
+## The failover at full size
+
+The report had a p99 of 6,874 ms at 20,000/s, and of 7,264 at 100,000/s, with a median of 5,475. The second run's results have the time at which each terminal was current again. Virginia's links were capped from 33 s, and its nodes were killed at 40 s.
+
+| terminals that became current | count | the report counts from | so it shows |
+|---|--:|---|--:|
+| from 8.5 to 12 s, and from 25.5 to 26.5 s | 726 | the first and the second cap | 3.5 to 7.5 s |
+| from 36.5 to 40 s | 3,067 | the third cap | 3.5 to 7 s |
+| from 40 to 42 s | 2,592 | the kill | 0 to 2 s |
+| from 42 to 43.5 s | 7 | the kill | 2 to 3.5 s |
+
+**Every figure above 3.5 s belongs to a gateway that was alive.** One gateway had caught up at 34.1 s, and found itself behind again at 36.6. It then closes a subscription at that one's next heartbeat, over a link of 20 Mbit/s. A terminal that expects a payment has left it by then,
+and an idle one has a heartbeat every 40 s. So the target for a dead gateway is met, and the report should count the two kinds separately. The run at 20,000/s was not traced; its maximum of 6,989 is the 7 s from the cap to the kill.
+
+**The largest payee's p99 of 4,502 was a real fault.** From 36 to 42 s it received 25,000 to 30,000 receipts per second from London, of the 40,000 that it was paid, while that gateway's other subscribers waited under 60 ms. Its connection was then presumably new, after
+a return to the gateway that had briefly caught up, and so read a backlog. A backlog was read one page of 256 receipts at a time, and each read passes three threads: 8.5 ms per page gives that rate. The cause is inferred from the arrival times, since no trace has the reads.
+Up to eight pages are now read at once. The first version joined them into one write, and `unread_backlogs_stay_within_the_shared_limit` failed, because a slow client then held eight pages. Now the pages that were read ahead are dropped as soon as a write must wait.

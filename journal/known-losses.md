@@ -28,6 +28,10 @@ The redesign of the consumers has since deleted the mechanism of the first row.
 quorum. So a dishonest proposer gains nothing. What remains is `slash_retired_signers`: honest validators sign a fork, over a third of the set retires, and someone posts
 that checkpoint. A retired quorum that forges a checkpoint produces the same bytes and the same state, and must be slashed, because light clients rely on that deterrent.
 
+**`skips_the_blocks_of_a_silent_holder`.** A paused and a lost holder give the same inputs, so the gateway must still load the snapshot. It now keeps its earlier state, and
+[executes the skipped blocks on a second ledger](skipped-history.md#a-second-ledger) once a holder returns. What remains is a gateway without an earlier state, or without the memory for that ledger.
+Its test is unchanged, because it shows the skip itself.
+
 ## Still open
 
 **`damaged_segment_destroys_both`: the copy was measured, and lost.** `national-surge --accounts 500000` ran 12 s at 250,000/s on four seats, alternating, on a quiet machine with one disk of 1.3 GB/s.
@@ -45,9 +49,6 @@ Writing batches when they are announced would take both writes off the path.
 **`renewal_extends_a_handover` has two executions with equal inputs.** In one, delegate A hands over to B for 90 days with 0.4.0 while it has one day left, and is renewed. In the other, A is renewed first, and then hands over
 until the same slot. Ed25519 is deterministic, so both give the same file, and the second must be accepted. The operator sees the same request for a renewal in both. A new form of signature would separate them, but terminals of 0.5.0 must keep verifying.
 Refusing every renewal needs a record that the operator's offline machine does not have for earlier delegations. Nothing was built.
-
-**`skips_the_blocks_of_a_silent_holder` has had no new attempt.** A paused and a lost holder give the same inputs, so the gateway must load the snapshot. It could keep its older snapshot, and execute the skipped blocks on a second ledger once a holder returns.
-With 100 million accounts, two ledgers do not fit into the target's 32 GB.
 
 A model that wrote none of these fixes read them, and found the replaced tests as strict. No test covers the threshold of a third in `has_claims_of_third`.
 

@@ -28,14 +28,32 @@ Only the admin API's `/ready` reports the missing blocks, so a load balancer kee
 
 | option | result |
 |---|---|
-| Execute the skipped blocks in the background | It needs a second ledger in memory, and a state below the gap. Not built. |
+| Execute the skipped blocks in the background | It needs a second ledger in memory, and a state below the gap. It was [added later](#a-second-ledger), as the last resort. |
 | Gateways announce their URLs | A gateway would send HTTP requests to addresses that strangers choose, and its API is often behind a proxy. |
 | **A sync request for the page of `/v1/receipts`** | It has the fair queue of the other requests, and the importer's checks against stored headers stay the same. |
 
 Each round probes all peers at once, and asks four of those that have a gateway. A peer of 0.3.0 drops the request, which delays the round by 4 s. If
-`receipt_sources` is set, no peer is asked, so strangers cannot delay the operator's sources. If a validator or an archive holds the blocks
-and no gateway holds the receipts, the gap stays until some gateway has executed them.
+`receipt_sources` is set, no peer is asked, so strangers cannot delay the operator's sources.
 
 Tests that made a gap by wiping one of two gateways lose it within seconds now. They keep it with an unreachable `receipt_sources`.
+
+## A second ledger
+
+If a validator or an archive held the blocks and no gateway held the receipts, the gap stayed until an operator started an empty gateway. With one gateway, a pause of seconds thus lost receipts.
+
+| option | verdict |
+|---|---|
+| Wait 40 s instead of 2.5 for a connected, silent peer | It would pass the known issue's test. But a paused holder is not even connected, and a longer pause has the old effect. Not built. |
+| Go back to the earlier state, and catch up again | It needs no memory, but the only gateway would serve nothing meanwhile, and its finalized height would fall. |
+| A ledger with only the accounts that the skipped blocks touch | The blocks must be read twice, and a gap of days touches most accounts. |
+| **A whole second ledger, from the gateway's own last snapshot or from genesis** | Chosen. It is the ordinary loader and the ordinary execution, and the importer's check against each stored header stays. |
+
+- The snapshot from before the gap is kept by the rule for snapshots that a peer is reading: the importer opens it every 10 s. So there is no new file, and it survives a restart.
+- The ledger is loaded only after no gateway has served the range, and after a peer has sent both its first block and the gap's. So a gap that nobody can fill costs one small request per peer and round.
+- A gateway that is killed for lack of memory is worse than a gap. So the load needs 2.5 times a snapshot's size. With 100 million accounts that is 15 GB beside the node's 15.5, which just fits the target's 32 (calculated).
+- A base may lead the gap by 10,000 blocks plus the gap's length. Otherwise a new gateway with `allocations_file` would execute years of blocks for one minute of receipts.
+
+**Not measured:** a replay at full size. One block is in flight, in pages of about 1 MB, so a distant holder serves a block of 100,000/s in about a second (calculated). The two ledgers share the worker threads.
+A gateway without an earlier state could download the holder's snapshot, and does not.
 
 The tests are in `crates/tilbury/tests/operations/snapshot_sync/skipped_history.rs`.

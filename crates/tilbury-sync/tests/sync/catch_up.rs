@@ -231,8 +231,8 @@ fn gateway_keeps_a_briefly_paused_holder_although_a_new_peer_refuses_its_blocks(
 }
 
 /// A paused holder and a lost one are both silent, and a gateway that waited for a lost one would serve nothing.
-/// `gateway_imports_the_receipts_that_it_skipped_while_their_holder_was_paused` tests that it loses nothing
-/// if another gateway has those receipts.
+/// The tests in `skipped_history.rs` show that it loses nothing if another gateway has those receipts, or if it can
+/// execute the blocks on a second ledger.
 #[test]
 #[should_panic(expected = "known issue: the gateway skips blocks")]
 fn known_issue_gateway_skips_the_blocks_of_a_silent_holder() {
