@@ -32,9 +32,9 @@ pub struct NodeConfig {
     #[serde(default)]
     pub prefault_bytes: u64,
     /// Size of the heap that comes from the kernel's pool of huge pages. In a virtual machine that returns free memory to
-    /// its host, it halves the time in which a restart loads the state (`journal/restart-time.md`). It is 0 because the
+    /// its host, it saves up to half of the time of a load (`journal/restart-time.md`). It is 0 because the
     /// operator must reserve that pool with `vm.nr_hugepages`; set it to the state's size from 30 million accounts on.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub huge_page_bytes: u64,
     /// Peer connections.
     #[serde(default)]
@@ -170,6 +170,11 @@ pub fn describe_toml_error(text: &str, mut error: toml::de::Error) -> String {
     let offset = error.span().map_or(0, |span| span.start);
     let line_number = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
     format!("line {line_number}: {}", error.to_string().trim().replace('\n', " "))
+}
+
+/// A written configuration omits a new key with its default, so that earlier releases can read it.
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 impl NodeConfig {
