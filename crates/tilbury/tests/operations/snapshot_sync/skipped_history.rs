@@ -41,6 +41,7 @@ fn start_with_archive(workspace: &Workspace) -> Network<'_> {
 fn assert_recovers_receipt(network: &mut Network, payment_path: &str) {
     wait_for_pruning(&network.validators[1..]);
     let archive = &network.validators[0];
+    let held_height = archive.fetch_status().finalized.height.0;
     archive.send_signal(Signal::Stop);
     let gateway = &mut network.gateway;
     gateway.start_process();
@@ -50,7 +51,10 @@ fn assert_recovers_receipt(network: &mut Network, payment_path: &str) {
     assert_eq!(fetch_json(gateway, payment_path)["state"], "unknown");
     archive.send_signal(Signal::Continue);
     wait_until("the gateway has the receipt", || fetch_json(gateway, payment_path)["state"] == "final");
-    wait_until("the gateway has no gap", || fetch_missing_ranges(gateway) == json!([]));
+    // The others can prune the blocks of the pause before the holder gets them, and then no node has those.
+    wait_until("the gateway lacks no block that the holder has", || {
+        fetch_missing_ranges(gateway)[0]["first_height"].as_u64().is_none_or(|height| height > held_height)
+    });
 }
 
 #[test]
