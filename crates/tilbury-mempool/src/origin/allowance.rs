@@ -1,9 +1,9 @@
 //! Which transactions a gateway accepts, and which it refuses with `overloaded`.
 //!
-//! While the backlog is below its limit, every sender is accepted. Above it, a transaction is accepted if those that would
-//! leave the queue before it take less than half a slot. They are the transactions of its own [`Rank`] and the lower ones, so
-//! each sender can be refused only because of senders that use no more than it does. The result is max-min fairness, to
-//! within the factor of two between ranks.
+//! While the backlog is below its limit, every sender is accepted. Above it, a transaction is accepted if the queued ones of
+//! its own [`Rank`] and of the lower ranks of its class take less than half a slot. So a sender can be refused only because
+//! of senders that use no more than it does. Within a class, the result is max-min
+//! fairness, to within the factor of two between ranks.
 
 use super::Origin;
 use super::rank::{MAX_SMALL_USAGE, Rank, RankSet, RankTotals};

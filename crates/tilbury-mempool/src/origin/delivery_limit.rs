@@ -18,12 +18,15 @@ const MAX_UNUSED_FACTOR: usize = 16;
 const BATCH_COUNT: usize = 8;
 /// Upper bound of the base delay. Without it, gateways that share a relay would add up each other's targets.
 const MAX_BASE_DELAY_US: u64 = 500_000;
+/// Difference up to which two delays count as equal.
+const EQUAL_DELAY_TOLERANCE_US: u64 = 30_000;
 
 /// The state of the limit when a batch was sent.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Departure {
     /// Whether the gateway's own batches cannot have delayed it: none was in flight, or the limit was at its minimum.
     shows_base: bool,
+    undelivered_weight: usize,
 }
 
 #[derive(Debug)]
@@ -31,11 +34,14 @@ pub(super) struct DeliveryLimit {
     weight: usize,
     /// The part of an echo's delay that this gateway's batches do not cause, such as that of a busy machine.
     base_delay_us: u64,
+    /// The delay that the last echoes have had, and their number.
+    equal_delay_us: u64,
+    equal_delay_count: usize,
 }
 
 impl Default for DeliveryLimit {
     fn default() -> Self {
-        Self { weight: INITIAL_WEIGHT, base_delay_us: 0 }
+        Self { weight: INITIAL_WEIGHT, base_delay_us: 0, equal_delay_us: 0, equal_delay_count: 0 }
     }
 }
 
@@ -69,12 +75,26 @@ impl DeliveryLimit {
     /// Describes a batch that leaves behind `undelivered_weight`.
     pub(super) fn describe_departure(&self, undelivered_weight: usize) -> Departure {
         let is_at_minimum = undelivered_weight < MIN_WEIGHT && self.weight == MIN_WEIGHT;
-        Departure { shows_base: undelivered_weight == 0 || is_at_minimum }
+        Departure { shows_base: undelivered_weight == 0 || is_at_minimum, undelivered_weight }
     }
 
     /// Records that an echo, which may be overdue, took `delay_us` beyond the round trip.
     pub(super) fn record_delay(&mut self, departure: Departure, delay_us: u64) {
         self.base_delay_us = delay_us.min(if departure.shows_base { MAX_BASE_DELAY_US } else { self.base_delay_us });
+        if delay_us > TARGET_DELAY_US && delay_us.abs_diff(self.equal_delay_us) <= EQUAL_DELAY_TOLERANCE_US {
+            self.equal_delay_count += 1;
+        } else {
+            (self.equal_delay_us, self.equal_delay_count) = (delay_us, 1);
+        }
+        // A queue delays each batch differently. If a whole limit's batches take the same long time, the path is longer,
+        // and needs as much more in flight for the same rate. Its timeouts have lowered the limit for no reason.
+        let is_base_delay = delay_us.min(MAX_BASE_DELAY_US) <= self.base_delay_us + EQUAL_DELAY_TOLERANCE_US;
+        if self.equal_delay_count == BATCH_COUNT && is_base_delay {
+            let scaled_weight =
+                self.weight.max(INITIAL_WEIGHT) * self.get_target_us() as usize / TARGET_DELAY_US as usize;
+            let max_weight = MAX_UNUSED_FACTOR * departure.undelivered_weight.max(INITIAL_WEIGHT);
+            self.weight = self.weight.max(scaled_weight.min(max_weight));
+        }
     }
 
     /// Returns the time beyond the round trip that an echo should take on full links.

@@ -6,17 +6,10 @@ use std::ops::Range;
 const LEVEL_COUNT: usize = 21;
 /// The highest usage of a small sender. A sender of one transfer per second at random times stays below it.
 pub(crate) const MAX_SMALL_USAGE: usize = 16;
-const SMALL_LEVEL_COUNT: usize = compute_level(MAX_SMALL_USAGE) + 1;
 /// Number of [`Rank`]s.
 pub(crate) const RANK_COUNT: usize = 1 + 2 * LEVEL_COUNT;
-/// The ranks of each class: small senders within their usual rate, idle senders, larger senders within their usual rate,
-/// and all others. Only the start of a flood can crowd the second class, and only a burst the third.
-const CLASSES: [Range<usize>; 4] = [
-    0..SMALL_LEVEL_COUNT,
-    SMALL_LEVEL_COUNT..SMALL_LEVEL_COUNT + 1,
-    SMALL_LEVEL_COUNT + 1..LEVEL_COUNT + 1,
-    LEVEL_COUNT + 1..RANK_COUNT,
-];
+/// The ranks of each class: senders within their usual rate, idle senders, and all others.
+const CLASSES: [Range<usize>; 3] = [0..LEVEL_COUNT, LEVEL_COUNT..LEVEL_COUNT + 1, LEVEL_COUNT + 1..RANK_COUNT];
 
 /// A sender's class, and within it the binary logarithm of its usage. A lower rank is served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,13 +27,12 @@ impl Rank {
 
     /// Returns the rank of a sender whose `usage` is no more than usual for it.
     pub(crate) const fn from_usual_usage(usage: usize) -> Self {
-        let level = compute_level(usage);
-        Self(if level < SMALL_LEVEL_COUNT { level } else { level + 1 })
+        Self(compute_level(usage))
     }
 
     /// Returns the rank of any other sender with `usage`.
     pub(crate) const fn from_usage(usage: usize) -> Self {
-        Self(CLASSES[3].start + compute_level(usage))
+        Self(CLASSES[2].start + compute_level(usage))
     }
 }
 

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use tilbury_types::BatchEntry;
 
 use super::rank::{RANK_COUNT, Rank, RankTotals};
+use super::sum_weights;
 
 /// Accepted transactions, in the order in which they enter batches.
 #[derive(Debug)]
@@ -73,18 +74,38 @@ impl SendQueue {
     /// Removes the next transactions until they weigh `min_weight`. A rank waits while its first transaction weighs more
     /// than `max_entry_weight`.
     pub(super) fn take_entries(&mut self, min_weight: usize, max_entry_weight: usize) -> Vec<BatchEntry> {
-        self.take_in_turns(min_weight, max_entry_weight, true)
+        self.take_from_rank(Rank(0), min_weight, max_entry_weight, true)
     }
 
-    /// As [`Self::take_entries`], but only by rank. The oldest transactions get as much of what follows.
-    pub(super) fn take_lowest_ranks(&mut self, min_weight: usize, max_entry_weight: usize) -> Vec<BatchEntry> {
-        self.take_in_turns(min_weight, max_entry_weight, false)
+    /// As [`Self::take_entries`], but only the transactions up to `max_rank`, and by rank. The oldest transactions get as
+    /// much of what follows.
+    ///
+    /// While usual senders wait, the other classes get a quarter. So neither a usual sender's burst nor the start of a
+    /// flood delays everyone.
+    pub(super) fn take_lowest_ranks(
+        &mut self,
+        max_rank: Rank,
+        min_weight: usize,
+        max_entry_weight: usize,
+    ) -> Vec<BatchEntry> {
+        let min_weight = min_weight.min(self.weights.sum_through(max_rank));
+        let other_weight = self.weights.0[Rank::IDLE.0..=max_rank.0].iter().sum::<usize>().min(min_weight / 4);
+        let mut entries = self.take_from_rank(Rank::IDLE, other_weight, max_entry_weight, false);
+        let remaining_weight = min_weight.saturating_sub(sum_weights(&entries));
+        entries.extend(self.take_from_rank(Rank(0), remaining_weight, max_entry_weight, false));
+        entries
     }
 
-    fn take_in_turns(&mut self, min_weight: usize, max_entry_weight: usize, has_oldest: bool) -> Vec<BatchEntry> {
+    fn take_from_rank(
+        &mut self,
+        first_rank: Rank,
+        min_weight: usize,
+        max_entry_weight: usize,
+        has_oldest: bool,
+    ) -> Vec<BatchEntry> {
         let remaining_weight = self.total_weight.saturating_sub(min_weight);
         let mut entries = Vec::new();
-        let mut lowest_index = 0;
+        let mut lowest_index = first_rank.0;
         while self.total_weight > remaining_weight {
             let Some((_, index)) = self.iterate_heads(lowest_index, max_entry_weight).next() else { break };
             lowest_index = index;

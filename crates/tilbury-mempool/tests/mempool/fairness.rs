@@ -88,6 +88,17 @@ fn usual_payers_are_served_in_a_flood_that_leaves_each_account_two_transfers_per
 }
 
 #[test]
+fn burst_of_a_large_usual_sender_delays_no_other_payer() {
+    let mut cluster = Cluster::start(2, 1, &[SHOPS, OCCASIONAL_PAYERS, ACQUIRERS]);
+    cluster.batch_delay_ms = 125;
+    cluster.run_slots(FLOOD_START_SLOT, 40);
+    let mut outcomes = cluster.run_slots(20, 500);
+    assert!(outcomes.remove(1).refused_count > 0);
+    let is_served = |it: &Outcome| it.executed_count >= 500 && it.refused_count == 0 && it.max_missed_count <= 1;
+    assert!(outcomes.iter().all(is_served), "{outcomes:?}");
+}
+
+#[test]
 #[should_panic(expected = "known issue: payers are refused")]
 fn known_issue_payer_that_starts_with_a_thin_flood_is_refused() {
     let [shops] =

@@ -143,9 +143,9 @@ fn gateway_holds_a_transaction_from_its_acceptance_until_it_is_settled() {
     assert_eq!(ids.map(|id| node.mempool.holds_transaction(&id)), [false, true, false]);
 }
 
-/// Submits `rate` transfers per second for 2 s, to a chain whose blocks could take all of them. Every echo returns after
-/// 500 ms, whatever the load, and no ping has shown that yet. Returns the number of refusals.
-fn count_refusals_after_a_longer_round_trip(rate: u64) -> usize {
+/// Submits `rate` transfers per second for 2 s, to a chain whose blocks could take all of them. The echoes return after each
+/// of `step_counts` times 100 ms in turn, whatever the load, and no ping has shown that yet. Returns the number of refusals.
+fn count_refusals_after_a_longer_round_trip(rate: u64, step_counts: &[u64]) -> usize {
     let mut builder = GenesisBuilder::new(4, 0, FUNDED_COUNT);
     builder.account_balance = Amount(BALANCE);
     let genesis = builder.build();
@@ -159,14 +159,16 @@ fn count_refusals_after_a_longer_round_trip(rate: u64) -> usize {
     };
     node.submit_input(MempoolInput::Peers((0..4).map(build_peer).collect()));
     node.advance_time(2 * SLOT_MS);
-    let (mut in_flight_messages, mut refusal_count) = (vec![Vec::new(); 4], 0);
+    let mut step_counts = step_counts.iter().cycle();
+    let (mut in_flight_messages, mut refusal_count) = (Vec::new(), 0);
     for step in 0..20 {
         let sign_entry = |salt| sign_chain_transfer(&chain_id, salt as usize % FUNDED_COUNT, salt, get_address(0), 1);
         let entries = Vec::from_iter((step * rate / 10..(step + 1) * rate / 10).map(sign_entry));
         refusal_count += node.submit_entries(&entries).iter().filter(|result| result.is_err()).count();
         node.advance_time(97);
-        in_flight_messages.push(std::mem::take(&mut node.sent));
-        for (_, message) in in_flight_messages.remove(0) {
+        let sent_messages = node.sent.drain(..).zip(&mut step_counts);
+        in_flight_messages.extend(sent_messages.map(|((_, message), step_count)| (step + step_count - 1, message)));
+        for (_, message) in in_flight_messages.extract_if(.., |(echo_step, _)| *echo_step == step) {
             if let Gossip::RelayRequest(batch) = message {
                 (0..4).for_each(|peer_index| node.receive_batch(peer_index, &batch));
             }
@@ -177,11 +179,11 @@ fn count_refusals_after_a_longer_round_trip(rate: u64) -> usize {
 
 #[test]
 fn longer_round_trip_causes_no_refusal() {
-    assert_eq!(count_refusals_after_a_longer_round_trip(1600), 0);
+    assert_eq!([1600, 5000].map(|rate| count_refusals_after_a_longer_round_trip(rate, &[5])), [0; 2]);
 }
 
 #[test]
 #[should_panic(expected = "known issue: transfers are refused")]
-fn known_issue_longer_round_trip_counts_as_a_full_link_under_a_high_load() {
-    assert_eq!(count_refusals_after_a_longer_round_trip(5000), 0, "known issue: transfers are refused");
+fn known_issue_jitter_counts_as_a_full_link_under_a_high_load() {
+    assert_eq!(count_refusals_after_a_longer_round_trip(5000, &[5, 3, 6, 4]), 0, "known issue: transfers are refused");
 }
