@@ -21,6 +21,9 @@ pub struct Event {
     /// The finalized height and the known term of the trusted state that verified `message`. Each connection has its own
     /// copy, so this can be an earlier state than the subscription's.
     pub anchor: (Height, Term),
+    /// The same for the subscription's trusted state directly after this event was verified. While an event waits for the
+    /// comparison of gateways, later ones can advance [`crate::Subscription::get_light_client`] further.
+    pub position: (Height, Term),
     /// When the message arrived.
     pub received_time: SystemTime,
     /// When its verification ended.
@@ -36,6 +39,7 @@ impl Event {
             gateway_index,
             message: Bytes::new(),
             anchor: (Height(0), Term(0)),
+            position: (Height(0), Term(0)),
             received_time: now,
             verified_time: now,
         }

@@ -38,6 +38,7 @@ use std::time::Duration;
 pub use block_feed::BlockFeed;
 pub use config::{SubscriptionConfig, to_finality_rule};
 use confirmation::{ConfirmationQueue, ConfirmationRule};
+use cursor::get_position;
 pub use cursor::{AcceptedMessage, Cursor};
 pub use event::{Event, EventKind};
 use futures_util::FutureExt;
@@ -114,7 +115,7 @@ impl Subscription {
         subscription
     }
 
-    /// Returns the trusted state after all yielded events.
+    /// Returns the trusted state after all yielded events, and after those that wait for the comparison of gateways.
     pub fn get_light_client(&self) -> &LightClient {
         &self.cursor.light_client
     }
@@ -324,7 +325,7 @@ fn poll_source(
             (Ok(_), Err(error)) => return Poll::Ready(Err(ClientError::Unusable(error))),
             (Ok(event), Ok(())) => {
                 cursor.next_sequence = cursor.next_sequence.max(source.get_next_sequence());
-                return Poll::Ready(Ok(event));
+                return Poll::Ready(Ok(Event { position: get_position(&cursor.light_client), ..event }));
             }
         }
     }

@@ -147,3 +147,27 @@ async fn outage_of_all_gateways_excuses_none_from_the_next_comparison() {
     gateways.iter().for_each(|gateway| gateway.set_fault(Fault::None));
     assert!(matches!(limit_time(receive_payment(&mut subscription)).await, Err(ClientError::Unusable(_))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn event_that_waits_for_a_comparison_keeps_the_position_after_its_own_message() {
+    let (chain, [_, config]) = (MockChain::new(), list_configs());
+    let gateways = [Fault::None, Fault::Hung].map(|fault| MockGateway::start(&chain, fault));
+    let config = SubscriptionConfig { min_gateway_count: Some(1), ..config };
+    let mut subscription = subscribe_lane(create_pool(&gateways), chain.create_client(), 1, config);
+    let mut heights = [0; 2];
+    for height in &mut heights {
+        run_subscription(&mut subscription, 2 * PUSH_TIME).await;
+        chain.execute_transfers([build_transfer(1, "")]);
+        *height = chain.lock().get_finalized_height().0;
+    }
+    for height in &heights {
+        let event = loop {
+            let event = limit_time(subscription.receive_event()).await.unwrap();
+            if matches!(event.kind, EventKind::Receipts(_)) {
+                break event;
+            }
+        };
+        assert_eq!(subscription.get_light_client().get_finalized_height().0, heights[1]);
+        assert_eq!(event.position.0.0, *height);
+    }
+}

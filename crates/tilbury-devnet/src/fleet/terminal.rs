@@ -145,11 +145,12 @@ impl FleetTerminal {
 
     /// Records the message of `event`. `position` is the finalized height and the known term before it.
     fn record_trusted_state(&self, event: &Event, position: &mut (Height, Term)) {
-        let light_client = self.subscription.get_light_client();
-        let finalized = light_client.get_finalized().get_id();
-        let previous_position = std::mem::replace(position, (finalized.height, light_client.get_known_term()));
-        if finalized.height < previous_position.0 {
-            let message = format!("lowered its finalized height from {} to {}", previous_position.0, finalized.height);
+        // The trusted state can include later messages already, which the history does not have yet.
+        let finalized = self.subscription.get_light_client().get_finalized().get_id();
+        let (finalized_height, previous_position) = (event.position.0, std::mem::replace(position, event.position));
+        let lowest_height = finalized_height.min(finalized.height);
+        if lowest_height < previous_position.0 {
+            let message = format!("lowered its finalized height from {} to {lowest_height}", previous_position.0);
             self.add_violation(Promise::P1, message);
         }
         self.recorder.result.lock().deliveries.record_block(ProcessName::Terminal(self.index), finalized);
@@ -170,7 +171,7 @@ impl FleetTerminal {
             time_us: to_unix_time_us(event.verified_time),
             terminal_index: self.index,
             gateway_index: self.gateway_indices[event.gateway_index] as u32,
-            finalized_height: finalized.height,
+            finalized_height,
             message: &event.message,
         });
     }
