@@ -2,7 +2,7 @@
 //!
 //! Each instruction of one message waits for the previous one, so a single message uses half of the SHA unit. A node
 //! hashes about 30 blocks per transfer, nearly all of them in lists of messages. Libraries interleave only messages of 64
-//! or 72 bytes, or need AVX-512. See `journal/ledger-scaling.md`.
+//! or 72 bytes, or need AVX-512. See `journal/ledger-scaling.md` and `journal/ledger-at-full-size.md`.
 
 #[cfg(target_arch = "x86_64")]
 mod sha_ni;
