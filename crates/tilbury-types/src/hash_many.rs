@@ -98,13 +98,13 @@ pub fn hash_fixed_messages<const LENGTH: usize>(
 
 /// Returns `SHA-256(domain || left || right)` for each `[left, right]` of `pairs`: the nodes of a Merkle tree.
 #[inline]
-pub fn hash_pairs<'a>(domain: Domain, pairs: impl Iterator<Item = &'a [Hash; 2]>) -> Vec<Hash> {
+pub fn hash_pairs<'a>(domain: Domain, pairs: impl Iterator<Item = [&'a Hash; 2]>) -> Vec<Hash> {
     #[cfg(feature = "vector-hashing")]
     if let Some(extensions) = choose_extensions() {
         let nodes = Vec::from_iter(pairs.map(|[left, right]| [&left.0, &right.0]));
         return extensions.hash_nodes(domain as u8, &nodes).into_iter().map(Hash).collect();
     }
-    hash_fixed_messages::<65>(domain, pairs.map(Hash::join_pair))
+    hash_fixed_messages::<65>(domain, pairs.map(|[left, right]| Hash::join_pair(&[*left, *right])))
 }
 
 /// Messages of any lengths that are hashed together.

@@ -10,9 +10,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::merkle::{MerkleTree, hash_root, iterate_siblings};
-use crate::{
-    Domain, Hash, HeaderProof, MessageList, PaymentProof, Receipt, ReceiptProof, encode_into, hash_fixed_messages,
-};
+use crate::{Domain, Hash, HeaderProof, MessageList, PaymentProof, Receipt, ReceiptProof, encode_into, hash_pairs};
 
 /// Maximum number of receipts in a multiproof. Each needs at most 32 siblings.
 pub const MAX_MULTIPROOF_RECEIPT_COUNT: usize = 256;
@@ -182,8 +180,7 @@ impl ReceiptMultiproof {
             visit_level(&level_nodes);
             // Only the last node of a level can be unpaired, and it moves up unchanged.
             let (pairs, unpaired) = level_nodes.as_chunks::<2>();
-            let inputs = pairs.iter().map(|[left, right]| Hash::join_pair(&[left.1, right.1]));
-            let parent_hashes = hash_fixed_messages::<65>(Domain::MerkleNode, inputs);
+            let parent_hashes = hash_pairs(Domain::MerkleNode, pairs.iter().map(|[left, right]| [&left.1, &right.1]));
             known_nodes.clear();
             known_nodes.extend(pairs.iter().map(|[left, _]| left.0 / 2).zip(parent_hashes));
             known_nodes.extend(unpaired.iter().map(|(index, hash)| (index / 2, *hash)));

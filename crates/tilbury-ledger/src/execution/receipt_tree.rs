@@ -35,7 +35,7 @@ impl Subtrees {
             level.reserve((self.expected_leaf_count >> height).saturating_sub(level.len()).max(nodes.len()) + 1);
             level.extend(nodes);
             let pairs = level[first_index..].as_chunks().0;
-            nodes = hash_pairs(Domain::MerkleNode, pairs.iter());
+            nodes = hash_pairs(Domain::MerkleNode, pairs.iter().map(|pair: &[Hash; 2]| pair.each_ref()));
         }
     }
 }

@@ -151,7 +151,7 @@ proptest! {
         let expected: Vec<_> = contents.iter().map(|content| hash_bytes(Domain::Batch, &[content])).collect();
         prop_assert_eq!(&messages.compute_hashes(), &expected);
         let pairs = expected.as_chunks::<2>().0;
-        prop_assert_eq!(tilbury_types::hash_pairs(Domain::Body, pairs.iter()), pairs.iter().map(|pair| hash_value(Domain::Body, pair)).collect::<Vec<_>>());
+        prop_assert_eq!(tilbury_types::hash_pairs(Domain::Body, pairs.iter().map(|pair| pair.each_ref())), pairs.iter().map(|pair| hash_value(Domain::Body, pair)).collect::<Vec<_>>());
         let parents = hash_fixed_messages::<33>(Domain::Body, expected.iter().map(|hash| hash.0));
         prop_assert_eq!(parents, expected.iter().map(|hash| hash_value(Domain::Body, hash)).collect::<Vec<_>>());
     }

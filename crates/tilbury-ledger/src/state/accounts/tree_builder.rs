@@ -6,7 +6,7 @@
 
 use std::hint::select_unpredictable;
 
-use tilbury_types::{Domain, Hash, hash_fixed_messages};
+use tilbury_types::{Domain, Hash, hash_pairs};
 
 use super::hash_tree::{Child, HashTree, LeafLink};
 use super::path::{LeafKey, SHARD_DEPTH, find_join_depth, is_right_key};
@@ -157,8 +157,8 @@ impl TreeBuilder {
     /// Stores the nodes among `joins`, and puts the hash and the child of each join into its first item.
     fn hash_joins(&mut self, items: &mut Subtrees, joins: &[Join], buffer: &mut Vec<Join>) {
         let get_pair = |join: &Join| join.halves.map(|half| items.hashes[half as usize]);
-        let inputs = joins.iter().map(|join| Hash::join_pair(&get_pair(join)));
-        let hashes = hash_fixed_messages::<65>(Domain::AccountNode, inputs);
+        let inputs = joins.iter().map(|join| join.halves.map(|half| &items.hashes[half as usize]));
+        let hashes = hash_pairs(Domain::AccountNode, inputs);
 
         let max_bucket_length = self.tree.get_max_bucket_length() as u32;
         joins.clone_into(buffer);

@@ -259,7 +259,8 @@ impl<'a, S: LeafSource> TreeUpdate<'a, S> {
             let inputs = subtrees.iter().map(|[slot, _]| {
                 let index = (slot & !INNER_FLAG) as usize / 2;
                 let is_node = slot & INNER_FLAG == 0;
-                if is_node { &self.tree.pairs[index].0 } else { &self.inner_pairs[index] }
+                let pair = if is_node { &self.tree.pairs[index].0 } else { &self.inner_pairs[index] };
+                pair.each_ref()
             });
             let hashes = hash_pairs(Domain::AccountNode, inputs);
             subtrees.drain(..).zip(hashes).for_each(|([_, slot], hash)| self.store_hash(slot, hash));
