@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use tilbury_consensus::{RecoveryObstacle, RecoveryRequest, SigningStatus};
-use tilbury_types::BlockId;
+use tilbury_types::{BlockId, Term};
 
 use crate::checks::{CheckResult, Safety};
 use crate::cluster::{Cluster, ProcessId};
@@ -97,11 +97,17 @@ impl Operator {
         let is_fenced =
             |node: &usize| cluster.find_process(*node).is_some_and(|it| it.status.signing == SigningStatus::Fenced);
         let honest_validators = (0..self.validator_count).filter(|node| !faulty.controlled.contains(*node));
-        let (mut fenced_nodes, other_nodes): (Vec<usize>, Vec<usize>) = honest_validators.partition(is_fenced);
-        let available_validators = other_nodes.into_iter().collect();
+        let mut fenced_nodes = Vec::from_iter(honest_validators.clone().filter(is_fenced));
+        // A fence that ends with the start of a term does not keep that term's set from having a quorum.
+        let find_end_term = |node: usize| cluster.find_process(node)?.status.fence_end_term;
+        let list_available = |term: Term| {
+            let is_available = |node: &usize| !is_fenced(node) || find_end_term(*node).is_some_and(|it| it <= term);
+            honest_validators.clone().filter(is_available).collect()
+        };
+        let terms = safety.chain.list_nearby_terms(HANDOFF_DISTANCE);
         let is_any_node_stopped = cluster.get_machines().iter().any(|machine| machine.process.is_none());
-        let has_quorum = safety.is_quorum_beyond_lag(available_validators)
-            && safety.chain.list_nearby_sets(HANDOFF_DISTANCE).iter().all(|set| set.is_quorum(available_validators));
+        let has_quorum = safety.is_quorum_beyond_lag(list_available(terms[0]))
+            && terms.into_iter().all(|term| safety.chain.get_set(term).is_quorum(list_available(term)));
         if (is_any_node_stopped && !is_after_faults) || has_quorum {
             return Vec::new();
         }

@@ -80,11 +80,15 @@ impl FinalChain {
         self.is_upgraded && root.is_some_and(|root| !self.store.get_header(&root.hash).get_rules().has_rounds)
     }
 
-    /// Returns the sets that propose or finalize the blocks within `distance` of the final block.
-    pub(crate) fn list_nearby_sets(&self, distance: u64) -> [&Rc<IndexedSet>; 2] {
+    /// Returns the terms whose sets propose or finalize the blocks within `distance` of the final block.
+    pub(crate) fn list_nearby_terms(&self, distance: u64) -> [Term; 2] {
         let height = self.get_tip().height.0;
-        [height.saturating_sub(distance), height + distance]
-            .map(|height| self.get_set(self.store.parameters.get_open_term(Height(height))))
+        [height.saturating_sub(distance), height + distance].map(|it| self.store.parameters.get_open_term(Height(it)))
+    }
+
+    /// Returns the sets of [`Self::list_nearby_terms`].
+    pub(crate) fn list_nearby_sets(&self, distance: u64) -> [&Rc<IndexedSet>; 2] {
+        self.list_nearby_terms(distance).map(|term| self.get_set(term))
     }
 
     /// Returns the highest block that a certificate of `statement` finalizes. It does not use the product's rules.
