@@ -4,18 +4,22 @@
 //! a quorum has voted for it. So less than a third of the stake is starved in either way, even if all links or CPUs are
 //! full. See `journal/starved-proposer.md`.
 
+use tilbury_types::SeatIndex;
+
 use super::duties::RoundView;
 use super::state::Rounds;
 use crate::blocks::Branch;
+use crate::message::Proposal;
 use crate::quorum::{Claim, RoundId};
 use crate::quorums::PendingQuorums;
+use crate::verification::Verified;
 use crate::votes::Votes;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Starvation {
-    /// The last round whose first seat's proposal was incomplete or unexecuted, with the time at which that began.
+    /// The last round whose evidence was incomplete or unexecuted, with the time at which that began.
     wait: Option<(RoundId, u64)>,
-    /// The last round whose first seat's proposal this node has executed.
+    /// The last round whose evidence this node has executed.
     executed_round: Option<RoundId>,
     /// The last round in which this node was starved.
     starved_round: Option<RoundId>,
@@ -23,11 +27,27 @@ pub(crate) struct Starvation {
     yielded_round: Option<RoundId>,
 }
 
+/// Returns the round's earliest proposal, if every earlier seat is silent or listed as late by a quorum.
+///
+/// A proposer can starve chosen seats by withholding batches, and so pass the next turn to an accomplice. Such a seat yields
+/// only by its own status, so the accomplice's proposal is no evidence, and cannot obtain another turn.
+fn find_evidence<'a>(rounds: &'a Rounds, view: &RoundView<'_>) -> Option<&'a Verified<Proposal>> {
+    let (round, now_us) = (rounds.get_id(), view.time.monotonic_us);
+    let mut ranks = rounds.get_order().iter().enumerate();
+    let (rank, proposal) =
+        ranks.find_map(|(rank, seat)| Some((rank, rounds.iterate_seat_proposals(round, *seat).next()?)))?;
+    let is_absent = |seat: &SeatIndex| {
+        let vote_key = view.set.get_vote_key(*seat);
+        // A node receives no status of its own.
+        let is_silent = Some(*seat) != view.set.own_seat
+            && view.peers.get_signing_time_us(vote_key) + view.timeouts.get_silence_us() <= now_us;
+        is_silent || view.peers.is_listed_by_quorum(now_us, view.terms, round.term, vote_key)
+    };
+    rounds.get_order()[..rank].iter().all(is_absent).then_some(proposal)
+}
+
 impl Starvation {
     /// Returns the state after the latest input.
-    ///
-    /// A proposer can withhold batches from chosen seats. Only the first seat of a round's order is evidence, so a seat
-    /// that obtains a turn in that way cannot use it to obtain another.
     #[must_use]
     pub(crate) fn observe_round(
         mut self,
@@ -37,8 +57,7 @@ impl Starvation {
         votes: &Votes,
     ) -> Self {
         let (round, now_us) = (rounds.get_id(), view.time.monotonic_us);
-        let proposal = rounds.get_order().first().and_then(|seat| rounds.iterate_seat_proposals(round, *seat).next());
-        let Some(proposal) = proposal else { return self };
+        let Some(proposal) = find_evidence(rounds, view) else { return self };
         let block = proposal.content.block;
         let branch = view.tree.get_branch(block);
         if branch == Branch::Executed {

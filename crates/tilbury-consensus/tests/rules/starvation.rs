@@ -9,8 +9,18 @@ use crate::node::*;
 /// Returns the first seat of round 2 at that round's start, and the block that `proposer` has proposed in round 1. The
 /// block's batches and certificate arrive `batch_delay_ms` and `certificate_delay_ms` after it.
 fn start_second_round(proposer: usize, batch_delay_ms: u64, certificate_delay_ms: u64) -> (TestNode, TestBlock) {
+    run_first_round(TestNode::new(2), proposer, batch_delay_ms, certificate_delay_ms)
+}
+
+/// As [`start_second_round`], for the given `node` of seat 2.
+fn run_first_round(
+    mut node: TestNode,
+    proposer: usize,
+    batch_delay_ms: u64,
+    certificate_delay_ms: u64,
+) -> (TestNode, TestBlock) {
     let block = TestBlock::from_genesis().build_child(proposer, &[]);
-    let (mut node, block) = (TestNode::new(2), block.edit_block(|block| block.body.batch_digests.push(Hash::ZERO)));
+    let block = block.edit_block(|block| block.body.batch_digests.push(Hash::ZERO));
     node.wait_until(SLOT_MS);
     node.send_proposal(block.to_proposal(1, None));
     for delay_ms in 1..=SLOT_MS {
@@ -52,6 +62,25 @@ fn seat_keeps_its_turn_after_a_short_wait_or_one_that_the_quorum_shares() {
 #[test]
 fn backup_that_withholds_batches_makes_no_seat_yield() {
     assert_eq!(start_second_round(4, 400, 200).0.find_proposal_time_ms(2), Some(2 * SLOT_MS));
+}
+
+/// A proposer can cause the first seat's own yielding, but not its silence.
+#[test]
+fn backup_is_evidence_only_if_the_first_seat_is_silent_or_listed() {
+    let find_proposal_time_ms = |configure_node: fn(&mut TestNode)| {
+        let mut node = TestNode::new(2);
+        configure_node(&mut node);
+        run_first_round(node, 4, 400, 200).0.find_proposal_time_ms(2)
+    };
+    let yield_turn: fn(&mut TestNode) =
+        |node| node.edit_status = Box::new(|seat, status| status.is_yielding = seat == 1);
+    assert_eq!(find_proposal_time_ms(yield_turn), Some(2 * SLOT_MS));
+    assert_eq!(find_proposal_time_ms(|node| _ = node.silent_seats.insert(1)), None);
+    let list_seat: fn(&mut TestNode) = |node| {
+        node.edit_status =
+            Box::new(|_, status| status.late_seats = SignerBitmap::from_signers(SEAT_COUNT, [SeatIndex(1)]));
+    };
+    assert_eq!(find_proposal_time_ms(list_seat), None);
 }
 
 #[test]

@@ -74,6 +74,17 @@ fn nothing_is_verified_while_the_ledger_works_towards_a_block_with_skipped_signa
 }
 
 #[test]
+fn relay_request_does_not_wait_for_the_signatures_of_a_block() {
+    let (mut node, batches) = start_loaded_validator(LedgerLoad::Awaited);
+    node.extend_head(&batches);
+    let batch = build_batch(4000..4001);
+    node.receive_message(5, Gossip::RelayRequest(batch.clone()));
+    let last_job = node.held_jobs.as_mut().unwrap().pop().unwrap();
+    node.run_job(last_job);
+    assert_eq!(node.take_sent_batches(), [batch]);
+}
+
+#[test]
 fn relay_request_does_not_wait_for_the_ledger() {
     let (mut node, _) = start_loaded_validator(LedgerLoad::Awaited);
     let batch = build_batch(4000..4001);

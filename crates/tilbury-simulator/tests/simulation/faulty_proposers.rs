@@ -55,3 +55,22 @@ fn four_faulty_proposers_of_fifteen_keep_the_p99_within_2500_ms() {
         assert_p99_within(&report, 2500);
     }
 }
+
+/// Returns the p99 of a surge in which the host of seat 6 withholds most of its time from shortly before the block at
+/// height 5. That block is a backup's if `is_seat_5_crashed` is set.
+fn measure_p99_with_starved_proposer(is_seat_5_crashed: bool) -> u64 {
+    let mut scenario = Scenario { handoff_count: 0, ..build_scenario(0, 10, 250_000, 40) };
+    scenario.clients.measured_range_ms = Some(1500..7500);
+    let fault = build_fault(build_height_trigger(4), 2000, [6], FaultKind::WithholdCores(65));
+    scenario.faults.push(Fault { delay_ms: 300, ..fault });
+    if is_seat_5_crashed {
+        scenario.faults.push(build_fault(build_height_trigger(1), 6000, [5], FaultKind::Crash(DiskDamage::None)));
+    }
+    run_passing_scenario(&scenario).latency_ms.compute_percentile(99)
+}
+
+#[test]
+fn starved_seat_yields_its_turn_after_the_block_of_a_first_seat_or_of_its_backup() {
+    let p99s_ms = [false, true].map(measure_p99_with_starved_proposer);
+    assert!(p99s_ms.iter().all(|p99_ms| *p99_ms <= 2200), "{p99s_ms:?}");
+}

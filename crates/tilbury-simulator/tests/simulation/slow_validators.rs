@@ -43,11 +43,10 @@ fn seat_with_three_quarters_of_the_needed_cpu_time_trails_by_less_than_3_s() {
     assert!(block_count >= 24 && delay_s < 1.5, "{block_count} blocks, {delay_s} s late");
 }
 
-/// The costs are those of 250,000 transfers/s on 4 cores. The ledger alone then needs 80% of the slow seat's time, so any
-/// verification beside it makes the seat fall further behind.
-#[test]
-fn seat_whose_host_withholds_almost_half_of_each_core_trails_by_less_than_3_s() {
-    let scenario = crate::build_variant(0, |scenario| {
+/// Returns the result of [`measure_trailing_time_s`] for a seat whose host withholds `percent` of each of its 4 cores. The
+/// costs are those of 250,000 transfers/s.
+fn measure_trailing_with_withheld_cores(percent: u64) -> (usize, f64) {
+    measure_trailing_time_s(&crate::build_variant(0, |scenario| {
         slow_down_seat(scenario);
         let timing = &mut scenario.timing;
         timing.core_count = 4;
@@ -56,10 +55,22 @@ fn seat_whose_host_withholds_almost_half_of_each_core_trails_by_less_than_3_s() 
         timing.transaction_state_root_ns = 70_000;
         timing.state_root_thread_count = 4;
         timing.transaction_signature_us = 1100;
-        scenario.faults[0].kind = FaultKind::WithholdCores(45);
-    });
-    let (block_count, delay_s) = measure_trailing_time_s(&scenario);
+        scenario.faults[0].kind = FaultKind::WithholdCores(percent);
+    }))
+}
+
+/// The ledger alone needs 80% of the slow seat's time, so any verification beside it makes the seat fall further behind.
+#[test]
+fn seat_whose_host_withholds_almost_half_of_each_core_trails_by_less_than_3_s() {
+    let (block_count, delay_s) = measure_trailing_with_withheld_cores(45);
     assert!(block_count >= 24 && delay_s < 3.0, "{block_count} blocks, {delay_s} s late");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the seat trails")]
+fn known_issue_seat_whose_ledger_alone_is_too_slow_trails() {
+    let (_, delay_s) = measure_trailing_with_withheld_cores(62);
+    assert!(delay_s < 3.0, "known issue: the seat trails by {delay_s} s");
 }
 
 #[test]
