@@ -27,6 +27,7 @@ pub(crate) async fn run_maintenance(shared: Arc<Shared>) {
         }
         shared.datagram_queue.push_transmissions(heartbeats);
         detect_blocked_udp(&shared, now);
+        detect_full_uplink(&shared, now);
         if now >= next_exchange_time {
             next_exchange_time = now + ENDPOINT_EXCHANGE_INTERVAL;
             exchange_endpoints(&shared, now);
@@ -54,6 +55,16 @@ fn detect_blocked_udp(shared: &Shared, now: Instant) {
              its link is saturated, allow UDP payloads of up to 1232 bytes to and from network.listen_address"
         );
     }
+}
+
+/// Only seeds and known peers count, because anyone can open other sessions and report what it likes.
+fn detect_full_uplink(shared: &Shared, now: Instant) {
+    let mut sessions = shared.list_sessions();
+    sessions.retain(|it| it.budget.is_reserved.load(Ordering::Relaxed) && it.peer_version.decodes_version_6_messages());
+    let full_count = sessions.iter().filter(|it| it.path.lock().segment_sender.shows_full_queue(now)).count();
+    let backlog_count =
+        sessions.iter().filter(|it| it.send_queues[Route::Bulk as usize].has_overdue_frame(now)).count();
+    shared.uplink.lock().record_paths(sessions.len(), full_count, backlog_count, now);
 }
 
 fn exchange_endpoints(shared: &Shared, now: Instant) {

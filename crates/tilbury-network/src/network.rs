@@ -154,6 +154,7 @@ impl Network {
             other_frame_bucket: Default::default(),
             datagram_queue: Default::default(),
             segment_queue: Default::default(),
+            uplink: Default::default(),
             is_udp_blocked: false.into(),
             duplicate_refusal_time: Default::default(),
             counters: Default::default(),

@@ -129,6 +129,11 @@ impl SendQueue {
         self.state.lock().entries.iter().filter_map(|entries| Some(entries.front()?.release_time)).min()
     }
 
+    /// Returns whether a frame waits although it is released.
+    pub(crate) fn has_overdue_frame(&self, now: Instant) -> bool {
+        self.get_next_write_time().is_some_and(|time| time < now)
+    }
+
     pub(crate) fn get_size(&self) -> usize {
         self.state.lock().size
     }

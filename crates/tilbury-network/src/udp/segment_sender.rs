@@ -36,8 +36,8 @@ pub(crate) async fn run_segment_sender(shared: Arc<Shared>) {
 /// Sends one message to one peer, and returns the size of its packets. `packets` is a buffer.
 async fn send_message(shared: &Shared, transmission: SegmentTransmission, packets: &mut Vec<u8>) -> usize {
     let (SegmentTransmission { session, message, release_time }, now) = (transmission, Instant::now());
-    let is_timely = now - release_time <= MAX_QUEUE_DELAY;
-    let sealed = is_timely.then(|| session.path.lock().seal_segments(&message, now, packets)).flatten();
+    let has_room = now - release_time <= MAX_QUEUE_DELAY && !shared.uplink.lock().is_congested(now);
+    let sealed = has_room.then(|| session.path.lock().seal_segments(&message, now, packets)).flatten();
     let Some((packet_size, address)) = sealed else {
         session.send_by_tcp(&message, None);
         return 0;

@@ -5,7 +5,7 @@
 //! hands it to TCP if it is lost after all, or if the path shows [`congestion`]. `journal/segments.md` has the options.
 
 pub(crate) mod coding;
-mod congestion;
+pub(crate) mod congestion;
 mod engine;
 pub(crate) mod receiver;
 pub(crate) mod sender;

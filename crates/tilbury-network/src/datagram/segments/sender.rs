@@ -93,6 +93,10 @@ impl SegmentSender {
         self.congestion.is_congested(now)
     }
 
+    pub(crate) fn shows_full_queue(&self, now: Instant) -> bool {
+        self.congestion.shows_full_queue(now)
+    }
+
     /// Returns whether a further message of `message_size` may travel as segments, and charges it to the rate limit.
     pub(crate) fn admit_message(&mut self, message_size: usize, now: Instant) -> bool {
         let is_overdue = |sent: &SentMessage| now - sent.send_time > self.get_round_trip() + MAX_RECEIPT_DELAY;
@@ -167,7 +171,8 @@ impl SegmentSender {
         let new_burst_lost_count = burst_lost_count.saturating_sub(self.latest_burst_lost_count);
         self.latest_report = packets;
         self.latest_burst_lost_count = burst_lost_count;
-        if packet_count > 0 && !std::mem::take(&mut self.has_timed_out) {
+        let shows_loss = packet_count > 0 && !std::mem::take(&mut self.has_timed_out);
+        if shows_loss {
             self.congestion.record_packets(packet_count, lost_count, new_burst_lost_count, now);
         }
         let delay = Duration::from_micros(delay_us.into());
@@ -175,8 +180,9 @@ impl SegmentSender {
         let newest_send_time = newest.map_or(now, |sent| sent.send_time);
         if let Some(properties) = self.properties.filter(|_| packet_count > 0 && newest.is_some()) {
             let usual_round_trip = self.get_round_trip().saturating_sub(properties.injected_delay);
-            if now - newest_send_time > usual_round_trip + delay + MAX_QUEUE_DELAY {
-                self.congestion.record_late_message(now);
+            let is_late = now - newest_send_time > usual_round_trip + delay + MAX_QUEUE_DELAY;
+            if is_late || (shows_loss && new_burst_lost_count > 0) {
+                self.congestion.record_full_queue(now);
             } else {
                 self.congestion.record_timely_message();
             }
@@ -197,7 +203,7 @@ impl SegmentSender {
             self.has_timed_out = true;
             self.lost.push(sent.into());
             if is_peer_heard {
-                self.congestion.record_late_message(now);
+                self.congestion.record_full_queue(now);
             }
         }
     }
