@@ -4,6 +4,8 @@ import asyncio
 import base64
 import hashlib
 import json
+import os
+import re
 import shutil
 import signal
 import subprocess
@@ -15,6 +17,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from contextlib import contextmanager
 from datetime import timedelta
 from pathlib import Path
+from unittest import mock
 
 from client import BankClient, Json, create_session
 from demo import PHONE, build_payment
@@ -550,6 +553,28 @@ class AccessTests(BankTestCase):
             await self.assert_error(
                 client, f"PUT {self.path}", build_direct_payment(), "unauthorized"
             )
+
+    async def test_most_detailed_log_has_no_personal_data(self) -> None:
+        for participant in network.participants:
+            self.addCleanup(participant.restart_replicas)
+            with mock.patch.dict(os.environ, RUST_LOG="trace"):
+                participant.restart_replicas()
+        await self.alpha.look_up_beneficiary(network.beta.bic, {"phone": PHONE})
+        await self.alpha.send_payment(self.uetr, build_payment(PHONE))
+        await self.beta.wait_for_entry("credit", self.uetr)
+        replicas = [it for participant in network.participants for it in participant.replicas]
+        text = "".join(replica.log_path.read_text() for replica in replicas)
+        self.assertTrue("TRACE" in text)
+        self.assertEqual([name for name in ["Quimby", "Brigitte", "4915100"] if name in text], [])
+
+    async def test_openapi_document_describes_the_requests_of_a_bank(self) -> None:
+        document = await self.alpha.send_request("GET", "/v1/openapi.json")
+        self.assertIn("/v1/bank/payments/{uetr}", document["paths"])
+        text = json.dumps(document)
+        referenced_names = set(re.findall(r"#/components/schemas/(\w+)", text))
+        self.assertLessEqual(referenced_names | {"Entry"}, set(document["components"]["schemas"]))
+        operation_ids = re.findall(r'"operationId": "(\w+)"', text)
+        self.assertEqual(len(operation_ids), len(set(operation_ids)))
 
     def test_service_does_not_start_with_unsafe_settings(self) -> None:
         for option, value, expected_text in [

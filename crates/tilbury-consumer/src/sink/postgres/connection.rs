@@ -77,6 +77,7 @@ impl PostgresConnector {
             let settings = include_str!("settings.sql").replace(", true)", ", false)");
             limit_response_time(RESPONSE_TIMEOUT, self.has_succeeded, session.0.batch_execute(&settings)).await?;
         }
+        // Unlike `query`, this does not write the parameters to the debug log.
         let request = session.0.query_typed(statement, parameters);
         let rows = limit_response_time(RESPONSE_TIMEOUT, self.has_succeeded, request).await?;
         self.idle_session = Some(session);
