@@ -58,8 +58,8 @@ account proofs at the ends of its periods, and pages. Neither is built.
 ## Schemas
 
 `pactus-mcp` 1.1.0 has the full pacs.008.001.08, pacs.002.001.10 and camt.053.001.08, and its pacs.008 equals that of `pacs008` 0.0.15. None of the 15 packages that were opened has a full pacs.004: those of `pacs008` and
-`camt053` have 5 and 6 KB. So the check takes the types that pacs.004.001.09 shares with the two published files, and derives its 9 own types from the models of `pyiso20022`. That is weaker than the published file wherever those
-models are wrong.
+`camt053` have 5 and 6 KB. So the check takes the types that pacs.004.001.09 shares with the two published files, and derives its 9 own types from the models of `pyiso20022`. Their elements, order, cardinalities and facets were
+compared by reading with the copy of the published file in that library's repository, and are equal. Replace the construction with the file once a package has it.
 
 `pyiso20022` writes every message of the check, with prefixes, a byte order mark and a header. A message of `pacs008` 0.0.15, in that library's envelope, was accepted once by hand. It is not in the check, because that library installs
 `pyarrow` and a web framework. A misplaced element in a pacs.002, a misspelled one in a pacs.004 and a statement without its fees each fail the check.
