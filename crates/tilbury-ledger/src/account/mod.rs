@@ -75,7 +75,7 @@ pub(crate) fn encode_leaf(address: &Address, record: &Record, bytes: &mut Vec<u8
 }
 
 /// A record with at most one asset and one lane, which needs no allocation. A zero value means "no entry".
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CompactRecord {
     asset: AssetId,
     balance: u64,
@@ -87,15 +87,6 @@ pub(crate) struct CompactRecord {
 }
 
 impl CompactRecord {
-    const EMPTY: Self = Self {
-        asset: AssetId(0),
-        balance: 0,
-        lane: Lane(0),
-        incoming_sequence: 0,
-        outgoing_sequence: 0,
-        _niche: false,
-    };
-
     #[inline]
     fn from_fields(outgoing_sequence: u64, balances: &[EncodedEntry], lanes: &[EncodedEntry]) -> Option<Self> {
         let find_only_entry = |entries: &[EncodedEntry]| match *entries {
@@ -140,8 +131,8 @@ impl CompactRecord {
 
 impl Account {
     /// Returns the account of `address` without balances or receipts.
-    pub(crate) const fn new(address: Address) -> Self {
-        Self { address, record: Record::Compact(CompactRecord::EMPTY) }
+    pub(crate) fn new(address: Address) -> Self {
+        Self { address, record: Record::Compact(CompactRecord::default()) }
     }
 
     pub(crate) fn to_record(&self) -> AccountRecord {

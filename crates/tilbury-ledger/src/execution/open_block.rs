@@ -106,16 +106,19 @@ impl OpenBlock {
         let executor = &mut self.executor;
         let weight: usize = batches[first_index..].iter().map(|batch| batch.get_weight()).sum();
         executor.batches.extend_from_slice(&batches[first_index..]);
-        executor.reserve_lookups(weight, part_count);
         self.receipt_tree.expect_leaves(part_count * weight);
         let stored_accounts = executor.accounts.get_stored_accounts().clone();
         let preparer = RunPreparer {
             parent,
             accounts: stored_accounts.lock_shards(),
+            account_table: Arc::clone(executor.accounts.get_table()),
+            replay_table: Arc::clone(&executor.replay.lookups.table),
+            key_table: Arc::clone(&executor.keys.lookups.table),
             batches,
             time_ms: executor.time_ms,
             rules: self.header.get_rules(),
         };
+        preparer.reserve_lookups(weight, part_count);
         let execute_run = |mut run| {
             executor.execute_run(&mut run);
             (run, std::mem::take(&mut executor.receipts))

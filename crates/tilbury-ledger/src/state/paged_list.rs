@@ -50,10 +50,6 @@ impl<T> PagedList<T> {
         self.pages.push(Vec::with_capacity(self.length.min(Self::PAGE_LENGTH)));
     }
 
-    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.pages.iter_mut().flatten()
-    }
-
     /// Keeps the first `length` items, which exist.
     pub(crate) fn truncate(&mut self, length: usize) {
         self.pages.truncate(length / Self::PAGE_LENGTH + 1);

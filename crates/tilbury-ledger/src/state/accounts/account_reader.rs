@@ -30,14 +30,10 @@ pub(crate) struct WorkingAccount {
 }
 
 impl WorkingAccount {
-    /// What remains where a copy has been taken from.
-    pub(super) const EMPTY: Self =
-        Self { account: Account::new(Address([0; 32])), row_index: NEW_ROW, is_modified: false, is_controlled: true };
-
     /// Copies the account of `address` from the `rows` of its shard. It tries `row_index` first, and a guess of
     /// [`NEW_ROW`] is final.
     #[inline]
-    pub(super) fn from_rows(rows: &Rows, address: &Address, prefix: PathPrefix, mut row_index: u32) -> Self {
+    fn from_rows(rows: &Rows, address: &Address, prefix: PathPrefix, mut row_index: u32) -> Self {
         if row_index != NEW_ROW && rows.get_newest(row_index).address != *address {
             row_index = rows.find_row(address, prefix).unwrap_or(NEW_ROW);
         }
@@ -78,6 +74,14 @@ pub(crate) struct CopiedAccounts {
 pub(crate) struct StoredAccounts(pub(super) Arc<[Shard]>);
 
 impl StoredAccounts {
+    /// Copies the account of `address`, whose path starts with `prefix`.
+    pub(super) fn copy_account(&self, address: &Address, prefix: PathPrefix) -> CopiedAccounts {
+        // An `AccountReader` can hold this lock too.
+        let rows = self.0[prefix.get_shard_index()].rows.read_recursive();
+        let copy = WorkingAccount::from_rows(&rows, address, prefix, rows.guess_row(prefix).unwrap_or(NEW_ROW));
+        CopiedAccounts { accounts: vec![copy], prefixes: vec![prefix], positions: vec![0] }
+    }
+
     /// Locks all shards for reading. A lock per account would move its cache line between the cores.
     pub(crate) fn lock_shards(&self) -> AccountReader<'_> {
         AccountReader { shards: self.0.iter().map(|shard| shard.rows.read()).collect() }

@@ -4,6 +4,7 @@
 //! [`AccountsVersion`]. The hashes are those of the binary tree of [`tilbury_types::state`].
 
 mod account_reader;
+mod account_table;
 mod capacity;
 mod hash_tree;
 mod lookups;
@@ -25,8 +26,9 @@ use std::sync::Arc;
 
 use tilbury_types::Hash;
 
+pub(crate) use self::account_reader::AccountReader;
 use self::account_reader::StoredAccounts;
-pub(crate) use self::account_reader::{AccountReader, CopiedAccounts};
+pub(crate) use self::account_table::{AccountIndex, AccountTable};
 use self::capacity::compute_margin;
 pub use self::path::ShortPath;
 pub(crate) use self::path::{PathPrefix, SHARD_COUNT, compute_path_prefixes};
@@ -35,7 +37,7 @@ pub(crate) use self::shard_loader::{LoadedShard, ShardLoader};
 pub use self::short_paths::AccountCutoff;
 pub(crate) use self::tree_builder::UnorderedLeaves;
 pub(crate) use self::version::AccountsVersion;
-pub(crate) use self::working_set::{AccountIndex, WorkingSet};
+pub(crate) use self::working_set::WorkingSet;
 use crate::parallel::{map_reading_tasks, map_tasks};
 use crate::state::tree::TreeDigest;
 
