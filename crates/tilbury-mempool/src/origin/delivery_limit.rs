@@ -88,8 +88,11 @@ impl DeliveryLimit {
         }
         // A queue delays each batch differently. If a whole limit's batches take the same long time, the path is longer,
         // and needs as much more in flight for the same rate. Its timeouts have lowered the limit for no reason.
+        // Equal delays near the target are this limit's own doing.
         let is_base_delay = delay_us.min(MAX_BASE_DELAY_US) <= self.base_delay_us + EQUAL_DELAY_TOLERANCE_US;
-        if self.equal_delay_count == BATCH_COUNT && is_base_delay {
+        let is_late = delay_us > self.get_target_us() + 2 * EQUAL_DELAY_TOLERANCE_US;
+        if self.equal_delay_count == BATCH_COUNT && (is_base_delay || is_late) {
+            self.base_delay_us = delay_us.min(MAX_BASE_DELAY_US);
             let scaled_weight =
                 self.weight.max(INITIAL_WEIGHT) * self.get_target_us() as usize / TARGET_DELAY_US as usize;
             let max_weight = MAX_UNUSED_FACTOR * departure.undelivered_weight.max(INITIAL_WEIGHT);

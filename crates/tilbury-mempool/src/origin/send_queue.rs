@@ -9,7 +9,6 @@ use std::collections::VecDeque;
 use tilbury_types::BatchEntry;
 
 use super::rank::{RANK_COUNT, Rank, RankTotals};
-use super::sum_weights;
 
 /// Accepted transactions, in the order in which they enter batches.
 #[derive(Debug)]
@@ -91,7 +90,7 @@ impl SendQueue {
         let min_weight = min_weight.min(self.weights.sum_through(max_rank));
         let other_weight = self.weights.0[Rank::IDLE.0..=max_rank.0].iter().sum::<usize>().min(min_weight / 4);
         let mut entries = self.take_from_rank(Rank::IDLE, other_weight, max_entry_weight, false);
-        let remaining_weight = min_weight.saturating_sub(sum_weights(&entries));
+        let remaining_weight = min_weight.saturating_sub(entries.iter().map(BatchEntry::get_weight).sum());
         entries.extend(self.take_from_rank(Rank(0), remaining_weight, max_entry_weight, false));
         entries
     }

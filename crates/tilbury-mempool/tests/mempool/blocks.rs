@@ -3,8 +3,11 @@
 use std::sync::Arc;
 
 use tilbury_fetch::{FetchInput, Item};
+use tilbury_ledger::fixture::GenesisBuilder;
 use tilbury_mempool::{Gossip, InvalidBlock, LedgerLoad, MempoolEffect, MempoolInput};
 use tilbury_types::{Batch, Hash};
+
+use tilbury_types::PROTOCOL_VERSION_2;
 
 use crate::node::*;
 
@@ -170,4 +173,26 @@ fn batch_of_a_final_block_is_served_for_32_blocks() {
     node.extend_head(&[]);
     node.finalize_head();
     assert!(!node.is_serving(&batch));
+}
+
+#[test]
+fn full_blocks_without_their_parents_attestations_lower_the_capacity() {
+    let genesis = GenesisBuilder::new(4, 0, FUNDED_COUNT).build();
+    let chain_id = genesis.0.compute_chain_id();
+    let mut node = Node::start_with_genesis(&genesis, false);
+    node.protocol_version = PROTOCOL_VERSION_2;
+    let peers = (0..3).map(get_peer);
+    peers.for_each(|peer| node.submit_input(MempoolInput::Received(peer, Gossip::Capacity(8000))));
+    let extend_chain = |block_index: u64| {
+        let salts = 6000 * block_index..6000 * (block_index + 1);
+        let entries = Vec::from_iter(salts.map(|salt| sign_chain_transfer(&chain_id, 1, salt, get_address(0), 1)));
+        let batches = Vec::from_iter(entries.chunks(2000).map(to_batch));
+        let (block, executed) = node.build_block(&batches, &[]);
+        node.pin_block(&block, &batches);
+        node.head = executed.id;
+        node.submit_input(MempoolInput::Executed { executed, busy_us: 1 });
+        node.finalize_head();
+        node.mempool.get_metrics().block_limit
+    };
+    assert_eq!([0, 1, 2].map(extend_chain), [8000, 8000, 5400]);
 }
