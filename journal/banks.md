@@ -70,11 +70,11 @@ checks the proven balances, and searches all blocks, logs and metrics for the na
 | after the fixes below, 4 cores | 9,837 | 1,987 | 100 | 149 | 14 | 33, 37, 15, 3 | 4,107 |
 | the same on 2 cores | 9,786 | 1,981 | 100 | 146 | 68 | 29, 33, 11, 5 | 18,852 |
 
-Each run passed, and none has failed without a mutation.
+A fourth after the last change paid 9,850, rejected 137 and cancelled 13. Each run passed, and none has failed without a mutation.
 
-[Sixteen guards](patches/banks-mutations.patch) were disabled in turn. Ten failed a single case, and five failed the fault test with 3,000 payments. The binding of a reply to its request
+[Sixteen guards](patches/banks-mutations.patch) of the first version were disabled in turn. Ten failed a single case, and five failed the fault test with 3,000 payments. The binding of a reply to its request
 survived: the proxy swapped a reply for the previous one, which in 97% of cases says the same. It now swaps it for the latest opposite one, and that mutation fails too. The sender's stored decision was caught only by its returns, because the
-receiver's table hides a second answer. No test has a receiver that signs two answers while two replicas ask.
+receiver's table hides a second answer. A further case therefore makes the receiver accept to one replica and reject to the other.
 
 Writing the cases and reading the states again found these faults in the first version:
 
@@ -106,7 +106,7 @@ a credit 870 to 1,161 ms after the block's time at the p99. A payment takes 2.1 
 The first three runs missed by far: 2,159, 4,252 and 5,613 ms direct, and 1,888, 6,652 and 4,944 ms with an exchange. The guess was the database's 16 connections. But the one Python proxy took 0.97 ms per request, so it was saturated, and two of those runs also
 lost 205 and 331 CPU seconds to the host. The benchmark now has four proxies and hooks, and the product's path did not change.
 
-A payment costs the sender ten times a payout's CPU time: a request with TLS, a signature and its verification, and three statements. The profile is flat, with 29% in the kernel. The statements are not prepared, and cost the database about 1 ms per payment at the sender.
+A payment costs the sender ten times the CPU time of a payout at 20,000/s: a request with TLS, a signature and its verification, and three statements. The profile is flat, with 29% in the kernel. The statements are not prepared, and cost the database about 1 ms per payment at the sender.
 Only the outcomes share a commit, because a block's 750 payments end at one moment; that was not measured alone. A database with slow commits would need the same for the other two writes: 16 connections carry 800 payments/s per replica at 10 ms (calculated).
 
 ## What remains

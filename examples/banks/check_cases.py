@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import functools
 import hashlib
 import json
 import os
@@ -213,6 +214,37 @@ class OutcomeTests(BankTestCase):
         await self.start_unanswered_payment(build_payment(PHONE))
         outcome = await self.alpha.send_request("PUT", f"{self.path}/cancellation")
         self.assert_fields(outcome, status="cancelled")
+
+    async def test_acceptance_that_arrives_after_a_rejection_pays_nothing(self) -> None:
+        async def wait_for_row(query: str) -> None:
+            await wait_until(lambda: asyncio.to_thread(lambda: bool(run_sql(query))))
+
+        run_sql = functools.partial(network.postgres.run_sql, "beta")
+        # The receiver's commit waits until the first replica is paused.
+        run_sql("""CREATE TABLE barrier AS SELECT 1;
+            CREATE FUNCTION wait_at_barrier() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                WHILE EXISTS (SELECT FROM barrier) LOOP PERFORM pg_sleep(0.05); END LOOP;
+                RETURN NEW;
+            END $$;
+            CREATE TRIGGER wait_at_barrier BEFORE INSERT ON tilbury_received_proposals
+                FOR EACH ROW EXECUTE FUNCTION wait_at_barrier()""")
+        self.addCleanup(run_sql, "DROP FUNCTION wait_at_barrier CASCADE")
+        first, second = [BankClient(self.session, [url], "") for url in self.alpha.urls]
+        first_request = asyncio.create_task(first.send_payment(self.uetr, build_direct_payment()))
+        await wait_for_row("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+        process = network.alpha.replicas[0].process
+        process.send_signal(signal.SIGSTOP)
+        self.addCleanup(process.send_signal, signal.SIGCONT)
+        run_sql("DELETE FROM barrier")
+        await wait_for_row(
+            "UPDATE tilbury_received_proposals SET rejection_reason = 'MS03' "
+            f"WHERE uetr = '{self.uetr}' RETURNING 1"
+        )
+        outcome = await second.send_payment(self.uetr, build_direct_payment())
+        self.assert_fields(outcome, status="rejected")
+        process.send_signal(signal.SIGCONT)
+        self.assertEqual(await first_request, outcome)
+        self.assertEqual(await list_transfers(self.beta, self.uetr), [])
 
     async def test_unanswered_payment_expires(self) -> None:
         await self.start_unanswered_payment(build_direct_payment())
