@@ -89,6 +89,7 @@ impl Driver {
             }
         }
         self.outbox.flush_messages(time);
+        self.workers.throttle.set_vote_waiting(self.replica.get_engine().is_checking_block());
         if let Some(status) = self.publisher.publish_status(&self.replica) {
             self.outbox.update_idle_period(&status, time);
         }

@@ -161,6 +161,7 @@ fn check_chain(seed: u64, damages_last_delta: bool) -> usize {
         }
         let worker = SnapshotWorker {
             stores,
+            throttle: Default::default(),
             events: events.clone(),
             retention: tilbury_sync::HistoryRetention::for_role(false, false),
         };

@@ -8,8 +8,10 @@ mod ledger;
 mod result_sender;
 mod snapshots;
 mod storage;
+mod throttle;
 mod verifiers;
 
+use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use flume::{Sender, bounded, unbounded};
@@ -22,6 +24,7 @@ pub(crate) use self::ledger::LedgerWorker;
 use self::result_sender::ResultSender;
 pub(crate) use self::snapshots::SnapshotWorker;
 pub(crate) use self::storage::StorageWorker;
+use self::throttle::Throttle;
 use self::verifiers::VerifierPool;
 pub(crate) use self::verifiers::get_verifier_count;
 use crate::NodeError;
@@ -41,6 +44,7 @@ pub(crate) struct Workers {
     writer_threads: [JoinHandle<()>; 2],
     snapshots: Sender<Snapshot>,
     deltas: Sender<StateDelta>,
+    pub(crate) throttle: Arc<Throttle>,
     verifiers: VerifierPool,
     sync_runner: SyncRunner,
 }
@@ -55,6 +59,7 @@ impl Workers {
     ) -> Result<(Self, mpsc::UnboundedReceiver<JobResult>), NodeError> {
         let (sender, receiver) = mpsc::unbounded_channel();
         let results = ResultSender(sender);
+        let throttle = snapshot_worker.throttle.clone();
         // At most one ledger job, one delta and one snapshot are outstanding.
         let ((ledger, jobs), sender) = (unbounded(), results.clone());
         supervisor.spawn_thread("ledger", move || ledger_worker.run_jobs(&jobs, &sender))?;
@@ -80,6 +85,7 @@ impl Workers {
                 writer_threads,
                 snapshots,
                 deltas,
+                throttle,
                 verifiers,
                 sync_runner,
             },

@@ -1,5 +1,7 @@
 //! The threads that write snapshots, which allow pruning, and deltas, which bound the time of a restart.
 
+use std::sync::Arc;
+
 use flume::Receiver;
 use futures_executor::block_on;
 use tilbury_ledger::{Snapshot, StateDelta};
@@ -9,9 +11,10 @@ use tilbury_sync::HistoryRetention;
 use tilbury_types::Height;
 
 use super::ResultSender;
+use super::throttle::Throttle;
 use crate::events::EventSender;
-use crate::snapshot_file::write_delta_file;
-use crate::{ChainStores, ChainWriter, NodeConfig, NodeError, write_snapshot_file};
+use crate::snapshot_file::append_chunks;
+use crate::{ChainStores, ChainWriter, NodeConfig, NodeError};
 
 /// Number of snapshots on disk. The older one survives damage to the newer.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
@@ -21,12 +24,13 @@ pub(crate) struct SnapshotWorker {
     pub(crate) stores: ChainStores,
     pub(crate) events: EventSender,
     pub(crate) retention: HistoryRetention,
+    pub(crate) throttle: Arc<Throttle>,
 }
 
 impl SnapshotWorker {
     pub(crate) fn new(config: &NodeConfig, writer: &ChainWriter, events: EventSender) -> Self {
         let retention = HistoryRetention::for_role(config.storage.archive, config.gateway.is_some());
-        Self { stores: writer.stores.clone(), events, retention }
+        Self { stores: writer.stores.clone(), events, retention, throttle: Arc::default() }
     }
 
     pub(super) fn run_jobs(self, jobs: &Receiver<Snapshot>, results: &ResultSender) -> Result<(), NodeError> {
@@ -53,7 +57,7 @@ impl SnapshotWorker {
 
     pub(crate) fn write_delta(&self, delta: StateDelta) -> Result<(), NodeError> {
         let mut writer = self.stores.snapshots.create_delta_writer(delta.get_header().height)?;
-        write_delta_file(&delta, &mut writer)?;
+        append_chunks(&mut writer, self.throttle.start_job(), |write_chunk| delta.write_chunks(write_chunk))?;
         drop(delta);
         self.flush_derived_data()?;
         Ok(writer.publish()?)
@@ -62,7 +66,7 @@ impl SnapshotWorker {
     pub(crate) fn write_snapshot(&self, snapshot: Snapshot) -> Result<(), NodeError> {
         let height = snapshot.get_header().height;
         let mut writer = self.stores.snapshots.create_writer(height)?;
-        write_snapshot_file(&snapshot, &mut writer)?;
+        append_chunks(&mut writer, self.throttle.start_job(), |write_chunk| snapshot.write_chunks(write_chunk))?;
         drop(snapshot);
         self.flush_derived_data()?;
         writer.publish()?;
