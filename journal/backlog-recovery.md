@@ -131,6 +131,7 @@ The target is normal latency 5 s after a stall of 30 s at 3,000/s, and `stall-re
 With 5,000 terminals at 300/s, 13,000 sockets were open, and the terminals opened 1,300 to 1,500 connections per second from the time that they noticed the stall. In production each of those is a TLS handshake, at a gateway that will soon need its cores.
 
 A waiting terminal already follows each gateway's [commit feed](commit-feed.md), which shows a gateway that is ahead without any request. So a gateway whose feed shows the same stall is now probed about once a minute, for the backends that a load balancer hides.
-A gateway without an open feed is probed as before.
+A gateway without an open feed is probed as before. In the run with 5,000 terminals, the connections that were opened within 36 s fell from 31,321 to 2,539, one run each.
+**The run with 60,000 terminals was not repeated.**
 
 The third row has another limit. Its 60 validators verify the backlog's 90,000 signatures on the same 32 cores, of which 27 were busy, so the measured capacity keeps blocks below 18,000. The window itself needs six doublings, which is the 3 s of the last row.

@@ -74,3 +74,5 @@ and an idle one has a heartbeat every 40 s. So the target for a dead gateway is 
 **The largest payee's p99 of 4,502 was a real fault.** From 36 to 42 s it received 25,000 to 30,000 receipts per second from London, of the 40,000 that it was paid, while that gateway's other subscribers waited under 60 ms. Its connection was then presumably new, after
 a return to the gateway that had briefly caught up, and so read a backlog. A backlog was read one page of 256 receipts at a time, and each read passes three threads: 8.5 ms per page gives that rate. The cause is inferred from the arrival times, since no trace has the reads.
 Up to eight pages are now read at once. The first version joined them into one write, and `unread_backlogs_stay_within_the_shared_limit` failed, because a slow client then held eight pages. Now the pages that were read ahead are dropped as soon as a write must wait.
+
+A client on loopback read a backlog of single proofs from a gateway at 20,000/s, on four busy cores. In two alternating clusters with five reads each, it got 70 to 89 MB/s before and 123 to 212 after. The later build has other changes too.

@@ -46,12 +46,34 @@ a long tail of 1 to 2 s each: writing rows into cold lines, the index, copying m
 
 | change | gain |
 |---|---|
-| **Downloading during the load** | It removes the wait for the first import, and the link's limit from the catch-up. See below |
-| **`huge_page_bytes`** | It removes the first touch, which is 9.5 of the roofline's 16.1 s. See below |
+| **Downloading during the load** | The first import ends 0.8 to 1.4 s after the load instead of 3.1, and a block of 100,000/s takes about 120 ms instead of 200. These are different runs on separate machines |
+| **`huge_page_bytes`** | On separate machines in one run, the median load took 15 s with it and 25 without |
+| An import writes its batches while the ledger executes them | The next import waited for that write, which is about 150 ms for four blocks on those machines' disks (calculated from their utilization). It came after the run below, and is not measured |
 | A snapshot at the first block from 2^22 accounts on, instead of 2^24 | A restart with 10 million accounts executes at most a delta's blocks, also in the first 125 blocks. Not measured alone |
 | The snapshot's lists of IDs and keys are read only if the last delta continues them | At 100,000/s most have expired within 160 blocks. That saves about 400 MB and their hashes (calculated); the measured state had none |
 
 A snapshot is due once the log has grown by its size, so at 100,000/s it is at most 500 blocks old, and has 31 deltas. The 15 above cost about 1.3 s of CPU. More frequent snapshots would gain 0.3 s at most.
+
+## On separate machines
+
+One run of 77bb8476: 14 of 45 seats were killed for 15 s at 100,000/s, with 100 million accounts, on 4 cores of Zen 4 without AVX-512. Eight of them had 12 GiB of reserved huge pages. The hosts withheld 0.4 cores from the median validator, and up to 2.5.
+Two such machines with 5 cores had a roofline of 6.5 and 7.1 s for the first touch, and 4.3 and 5.2 s for the hashes. On 4 cores that is 13.5 to 15.4 s, or 5.4 to 6.5 with huge pages (calculated).
+
+| seconds from the start | with huge pages | without |
+|---|---|---|
+| until the ledger was loaded | 11.5; 14.0; 14.4; 14.7; 15.4; 15.9; 18.0; 43.2 | 19.2; 24.1; 25.1; 25.7; 26.7; 27.7 |
+| blocks prefetched by then | 23 to 31; 64 | 31 to 43 |
+| until caught up | **15.8; 20.0; 20.6; 20.7; 22.1; 24.2; 27.3; over 55** | **25.8; 32.7; 35.6; 36.2; 38.4; 38.5** |
+
+**The target is missed.** The slowest node needed 245 ms per block before its crash, against 55 to 120 for five others, so its machine was the cause.
+
+The whole restart has a higher roofline than the load. A node that is down for 15 s and back 15 s later must execute 40 blocks, at 64 ms each on 4 cores (255 ms of CPU, measured locally). That makes 16 to 18 s, or 8 to 9 with huge pages, so the medians are 2.1 and 2.4 times their rooflines.
+What stands in the way:
+
+- The hosts withhold cores, and the tunnels and the discarded gossip take more. The roofline was measured on an idle machine.
+- With huge pages, half of the load's CPU time is neither hashing nor first touch: 19 of 37 s, with the ledger's later hashing code. No item of it exceeds 3 s.
+- The pool had 12 GiB on a machine of 16, so about 2 GiB were still ordinary memory.
+- The catch-up computes a state root for each block, and its execution uses 2.3 of 4 cores.
 
 ## Downloading during the load
 
