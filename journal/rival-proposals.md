@@ -63,3 +63,16 @@ proposer first had to execute its parent again. Nodes now do that when the round
 ## Wrong guesses
 
 - The first model of shared cores rounded each job's share down. Events that were a microsecond apart then stopped all progress, and each scheduled another. Three tests showed stalls that the product does not have. Shares are now exact.
+
+## After confirmed batches
+
+Commit 06783641, with three clusters at once on 10 cores each. The 14 faulty seats are every third one, and their load is 20,000/s or 100,000/s, against a capacity of about 20,000/s.
+
+| seats × cores | gap, ms | builds per final block | its limit |
+|---|---|---|--:|
+| 4 × 1 | 1,391; 1,129; 996 | **1.22**; 1.09; 1.00 | 1.15 |
+| 45 × 0.18 | 2,412; 2,368; 2,629 | 1.50; 1.48; 1.36 | 1.5 |
+| the same; 14 announce their blocks and withhold the proposals | 1,862; 1,609; 1,551; 2,059 | 2.16; 1.91; 1.33; 2.39 | |
+| the same; 14 withhold both | 1,404; 1,248 | 1.35; 1.64 | |
+
+No run violated a promise. The first run with four seats missed its limit of builds. The machine's CPUs waited for their host for 10 s in that run, and for 2.3 and 0.7 s in the others. The rivals are not traced.

@@ -71,6 +71,8 @@ remove these 191 ms of that run's 784 ms above the target, and raise no throughp
 
 ## What remains
 
+Later entries treat the first three points: [short blocks](confirmed-batches.md), [the capped proposer](fetch-order.md), and also [the other design](deferred-execution.md).
+
 - **A slow seat does not yield after a backup's block**, because only a first seat's proposal is evidence. With 100 million accounts, a seat that had lost 1.7 cores entered its round 151 ms before the slot, and proposed 75,625 transfers of about 185,000.
   Counting a backup's block would let Byzantine backups pass the turn to each other. The evidence would have to exclude the delays that a proposer can cause.
 - Two later blocks of that run had 111,131 and 150,800 transfers, from proposers that were 230 ms late after blocks of 262,000 and more. The cause is not traced.
@@ -95,3 +97,6 @@ The p99 in ms with 45 simulated seats, for seeds 0 and 1. Each release ran in it
 | `votes-400` | 2,564 | 2,528; 2,509 |
 
 A model that did not write the change read the new form of `fourteen_prolonging_neighbours`, and found it as strict: only its evidence of the attack has changed. Seed 1006357 still fails on the final code, and is now `known_issue_wiped_node_returns_late_in_short_terms`.
+
+**That seed's fault was the simulator's.** Its operator ran `signer recover` on a live chain, because the next set needed two fenced seats, although their fences ended with the start of that term. The restart cost the missing 3 s.
+The operator now counts such seats as available. A model that did not write the change found the check as strict: the seed and the limits are the same, and a fence that does not end as announced now fails the run.
