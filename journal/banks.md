@@ -90,6 +90,9 @@ A model that had not written the code then tested it, and found three more. All 
 - The service's own path of a return published the reason of a bank's credit, and the debtor's bank could not match it. Both paths now have one handler. A transfer whose acceptance is lost goes back with its UETR and no reason.
 - The manual said to repeat every lost payment. One that was cancelled before its receiver saw it is then paid, because nobody has a record of it. Only the manual has changed.
 
+`check_iso20022.py` once found a statement 0.38 EUR above a balance that it read afterwards. It sends 1,000 payments to both replicas at once, and a repeated transaction pays its fee with `key_used`, which can be after both have answered. Eight
+further rounds did not repeat the difference, but one had 38 such fees in the block after its last payment. The test now compares the statement with two equal proofs around it.
+
 ## Speed
 
 `examples/banks/measure_latency.py` offers 1,000 payments/s for 20 s, as a step, on an otherwise idle machine with 32 cores: 4 validators, two replicas of each participant, and one PostgreSQL server whose `fdatasync` takes 0.15 ms.

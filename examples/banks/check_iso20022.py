@@ -194,15 +194,23 @@ class Checks:
         check_equal(len(set(references)), len(references))
         return statement, opening_balance, closing_balance
 
+    async def check_whole_statement(self, participant: Participant, asset: str, since: str) -> None:
+        # A transaction that the other replica has repeated pays its fee after both have answered.
+        # So only two equal proofs show the balance of the statement between them.
+        async with asyncio.timeout(120):
+            while True:
+                earlier_balance = self.fetch_balance(participant, asset)
+                _, *balances = await self.fetch_statement(participant, asset=asset, since=since)
+                if self.fetch_balance(participant, asset) == earlier_balance:
+                    break
+        check_equal(balances, [0, earlier_balance])
+
     async def check_statements(self, split_time: str, split_balance: Decimal) -> None:
         """`split_balance` is Beta's proven EUR balance at `split_time`."""
         start_time = "2000-01-01T01:00+01:00"
         for participant in self.network.participants:
             for asset in ["EUR", "USD"]:
-                _, *balances = await self.fetch_statement(
-                    participant, asset=asset, since=start_time
-                )
-                check_equal(balances, [0, self.fetch_balance(participant, asset)])
+                await self.check_whole_statement(participant, asset, start_time)
         beta = self.network.beta
         first, *balances = await self.fetch_statement(
             beta, asset="eur", since=start_time, until=split_time
