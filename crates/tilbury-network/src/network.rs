@@ -213,6 +213,8 @@ impl Network {
             }
         }
         self.shared.datagram_queue.push_transmissions(transmissions.shards);
+        // A gateway takes its copy of a broadcast for a sign that the link has carried all, so other peers come last.
+        transmissions.segments.sort_by_key(|it| !it.session.budget.is_reserved.load(Ordering::Relaxed));
         self.shared.segment_queue.push_transmissions(transmissions.segments);
         self.shared.coalescer.interrupt_sleep();
     }
