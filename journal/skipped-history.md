@@ -50,7 +50,7 @@ If a validator or an archive held the blocks and no gateway held the receipts, t
 
 - The snapshot from before the gap is kept by the rule for snapshots that a peer is reading: the importer opens it every 10 s. So there is no new file, and it survives a restart.
 - The ledger is loaded only after no gateway has served the range, and after a peer has sent both its first block and the gap's. So a gap that nobody can fill costs one small request per peer and round.
-- A gateway that is killed for lack of memory is worse than a gap. So the load needs 2.5 times a snapshot's size. With 100 million accounts that is 15 GB beside the node's 15.5, which just fits the target's 32 (calculated).
+- A gateway that is killed for lack of memory is worse than a gap. So the load needs 2.5 times a snapshot's size and a reserve, which is checked again every 10 s. With 100 million accounts that is 15.7 GB beside the node's 15.5, which just fits the target's 32 (calculated).
 - A base may lead the gap by 10,000 blocks plus the gap's length. Otherwise a new gateway with `allocations_file` would execute years of blocks for one minute of receipts.
 
 **Not measured:** a replay at full size. One block is in flight, in pages of about 1 MB, so a distant holder serves a block of 100,000/s in about a second (calculated). The two ledgers share the worker threads.

@@ -4,6 +4,7 @@ mod driver;
 mod join;
 mod peer_blocks;
 mod peer_receipts;
+mod replay_memory;
 mod replayer;
 mod runner;
 mod snapshot_download;

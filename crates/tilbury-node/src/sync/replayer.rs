@@ -9,19 +9,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use sysinfo::{Process, ProcessRefreshKind, ProcessesToUpdate, System};
 use tilbury_ledger::{ExecutedBlock, Ledger};
 use tilbury_storage::{BulkReader, SnapshotReader};
 use tilbury_types::{Genesis, Header, Height};
 
 use super::PeerReceiptClient;
 use super::peer_blocks::PeerBlockClient;
+use super::replay_memory::{MemoryBudget, MemoryUsage};
 use crate::{ChainStores, NodeError, load_snapshot_file};
 
-/// A ledger's memory, as a multiple of the size of its snapshot. It is about 2.3 with 100 million accounts.
-const MEMORY_FACTOR: f64 = 2.5;
-/// The memory that a second ledger must leave to the node's own work.
-const MEMORY_RESERVE_SIZE: u64 = 256 << 20;
 /// Time without a block after which the second ledger is dropped. A replay then starts again from its base.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Number of blocks below the needed ones that a replay may always execute. It covers a usual snapshot interval.
@@ -39,6 +35,7 @@ pub struct BlockReplayer {
     stores: ChainStores,
     allocations_file: Option<PathBuf>,
     peers: PeerBlockClient,
+    memory: MemoryBudget,
     /// The second ledger, and when it last advanced.
     ledger: Option<(Ledger, Instant)>,
 }
@@ -51,7 +48,7 @@ impl BlockReplayer {
         client: PeerReceiptClient,
     ) -> Self {
         let peers = PeerBlockClient::new(client, genesis.compute_chain_id());
-        Self { genesis, stores, allocations_file, peers, ledger: None }
+        Self { genesis, stores, allocations_file, peers, memory: MemoryBudget::default(), ledger: None }
     }
 
     /// Frees the second ledger. A later replay loads its base again.
@@ -71,12 +68,12 @@ impl BlockReplayer {
     /// the node has no base for them, or if no peer sends its next block.
     ///
     /// # Errors
-    /// Returns [`NodeError`] if the base is damaged, or does not fit into the free memory.
+    /// Returns [`NodeError`] if the base is damaged, or if the ledger does not fit into the free memory, or no longer does.
     pub async fn prepare_ledger(&mut self, heights: &RangeInclusive<Height>) -> Result<bool, NodeError> {
         self.ledger.take_if(|(_, advance_time)| advance_time.elapsed() > IDLE_TIMEOUT);
         let next_height = self.ledger.as_ref().map(|(ledger, _)| ledger.get_finalized_header().height.next());
         if next_height.is_some_and(|height| is_usable_start(height, heights)) {
-            return Ok(true);
+            return self.memory.check_reserve(MemoryUsage::measure()).map(|()| true);
         }
         let Some(base) = self.open_base(heights)? else { return Ok(false) };
         // A load takes the memory and the cores, so it must not start before a holder exists.
@@ -87,8 +84,10 @@ impl BlockReplayer {
                 return Ok(false);
             }
         }
+        // The ledger grows from its base towards the node's own, so only the newest snapshot shows the memory that it needs.
+        let Some(snapshot_size) = self.read_newest_snapshot_size()? else { return Ok(false) };
         self.release_ledger();
-        self.check_memory()?;
+        self.memory.admit_ledger(snapshot_size, MemoryUsage::measure())?;
         tracing::info!(%first_height, last_height = %heights.end(), "executing skipped blocks on a second ledger");
         let (genesis, snapshots) = (self.genesis.clone(), self.stores.snapshots.clone());
         let load_ledger = move || match base {
@@ -135,17 +134,10 @@ impl BlockReplayer {
         Ok(path.map(Base::Genesis))
     }
 
-    /// The ledger grows from its base towards the node's own, so the newest snapshot shows the memory that it needs.
-    fn check_memory(&self) -> Result<(), NodeError> {
+    fn read_newest_snapshot_size(&self) -> Result<Option<u64>, NodeError> {
         let snapshots = &self.stores.snapshots;
-        let newest_size = snapshots.list_heights()?.last().map(|height| snapshots.read_served_size(*height));
-        let snapshot_size = newest_size.transpose()?.flatten().unwrap_or(0);
-        let needed_bytes = (snapshot_size as f64 * MEMORY_FACTOR) as u64 + MEMORY_RESERVE_SIZE;
-        let available_bytes = measure_available_memory().unwrap_or(0);
-        if available_bytes < needed_bytes {
-            return Err(NodeError::InsufficientMemory { available_bytes, needed_bytes });
-        }
-        Ok(())
+        let size = snapshots.list_heights()?.last().map(|height| snapshots.read_served_size(*height));
+        Ok(size.transpose()?.flatten())
     }
 }
 
@@ -153,15 +145,4 @@ impl BlockReplayer {
 fn is_usable_start(start_height: Height, heights: &RangeInclusive<Height>) -> bool {
     let max_lead_count = MAX_LEAD_BLOCK_COUNT + (heights.end().0 - heights.start().0);
     heights.start().0.checked_sub(start_height.0).is_some_and(|lead_count| lead_count <= max_lead_count)
-}
-
-/// Returns the bytes that this process can still use, on the machine and within its control group.
-fn measure_available_memory() -> Option<u64> {
-    let mut system = System::new().ok()?;
-    system.refresh_memory();
-    let pid = sysinfo::get_current_pid().ok()?;
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, ProcessRefreshKind::nothing());
-    let limits = system.process(pid).and_then(Process::cgroup_limits);
-    let cgroup_bytes = limits.map_or(u64::MAX, |limits| limits.total_memory.saturating_sub(limits.rss));
-    Some(system.available_memory().min(cgroup_bytes))
 }
