@@ -15,7 +15,7 @@ use tilbury_types::{Genesis, Header, Height};
 
 use super::PeerReceiptClient;
 use super::peer_blocks::PeerBlockClient;
-use super::replay_memory::{MemoryBudget, MemoryUsage};
+use super::replay_memory::{MemoryBudget, measure_available_bytes};
 use crate::{ChainStores, NodeError, load_snapshot_file};
 
 /// Time without a block after which the second ledger is dropped. A replay then starts again from its base.
@@ -73,7 +73,7 @@ impl BlockReplayer {
         self.ledger.take_if(|(_, advance_time)| advance_time.elapsed() > IDLE_TIMEOUT);
         let next_height = self.ledger.as_ref().map(|(ledger, _)| ledger.get_finalized_header().height.next());
         if next_height.is_some_and(|height| is_usable_start(height, heights)) {
-            return self.memory.check_reserve(MemoryUsage::measure()).map(|()| true);
+            return self.memory.check_reserve(measure_available_bytes()).map(|()| true);
         }
         let Some(base) = self.open_base(heights)? else { return Ok(false) };
         // A load takes the memory and the cores, so it must not start before a holder exists.
@@ -87,7 +87,7 @@ impl BlockReplayer {
         // The ledger grows from its base towards the node's own, so only the newest snapshot shows the memory that it needs.
         let Some(snapshot_size) = self.read_newest_snapshot_size()? else { return Ok(false) };
         self.release_ledger();
-        self.memory.admit_ledger(snapshot_size, MemoryUsage::measure())?;
+        self.memory.admit_ledger(snapshot_size, measure_available_bytes())?;
         tracing::info!(%first_height, last_height = %heights.end(), "executing skipped blocks on a second ledger");
         let (genesis, snapshots) = (self.genesis.clone(), self.stores.snapshots.clone());
         let load_ledger = move || match base {
