@@ -76,6 +76,9 @@ The simulator's `surge` example, with 600,000/s for 30 s on ten noisy seats, and
 
 The longest time hardly changed, at 2.0 to 4.5 s. It is the flood's start: the gateways together send about two blocks before they see each other's batches, and verifying those delays the first rounds. Pacing each gateway by its share would address that, and was not built.
 
+A review then found that one faulty proposer makes two rounds late: it omits its parent's attestation, and delays its own block. From a tenth of the seats, that would hold a busy chain at half of its capacity. The limit now needs three, which takes two adjacent proposers.
+**Every figure here and in the results is from the form with two**; the form with three reacts one block later, and has only passed the tests. Judging by the node's own attestation, and not the block's, would remove the rest, and needs a new input from consensus.
+
 ## A longer round trip
 
 A queue delays each batch differently, and a longer path delays all alike. So eight echoes within 30 ms of each other set the base delay, and scale the limit with it.
@@ -89,7 +92,7 @@ A queue delays each batch differently, and a longer path delays all alike. So ei
 | that, and a slow start | 0 | one pause of 16 s |
 | **eight equal delays** | 0 | equal, within the seeds' range |
 
-My first form required the delays to equal the known base. It passed the unit test, and real nodes still refused 225 and 360 transfers. Their log showed why: the batch that crosses the step has half of the new delay, and sets a wrong base. Equal delays far above the target now count too, and one run then refused none.
+My first form required the delays to equal the known base. It passed the unit test, and real nodes still refused 225 and 360 transfers. Their log showed why: the batch that crosses the step has half of the new delay, and sets a wrong base. Equal delays far above the target now count too, and two runs then refused 0 and 150.
 Jitter still looks like a queue, and is now a known issue with a test.
 
 ## A regression that was not mine

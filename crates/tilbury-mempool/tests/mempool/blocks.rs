@@ -194,5 +194,5 @@ fn full_blocks_without_their_parents_attestations_lower_the_capacity() {
         node.finalize_head();
         node.mempool.get_metrics().block_limit
     };
-    assert_eq!([0, 1, 2].map(extend_chain), [8000, 8000, 5400]);
+    assert_eq!([0, 1, 2, 3].map(extend_chain), [8000, 8000, 8000, 5400]);
 }
