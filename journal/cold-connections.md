@@ -49,3 +49,5 @@ So a gateway should limit its batches to about 230 signatures while its paths ar
 The network thread would handle about 70,000 packets per second beside the votes, and nothing but a fixed rate would control congestion.
 
 **Rare delays of one round trip** remain in the p99 without loss. They are probably BBR's periodic probe of the round trip, which cuts the window to four packets.
+
+[Segments](segments.md) have since replaced both the padding and the plan of smaller batches.

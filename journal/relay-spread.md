@@ -36,3 +36,31 @@ On loopback at 50,000/s with one seat, submit to slot had a p50 of 388 ms and a 
 
 A relay therefore writes to the next two proposers first, then to the other seats from the most distant one. That gain is calculated, and needs a real link to show. A direct copy from the gateway to the
 proposer was rejected: the voters would then lack the batch for as long as the proposer has gained, and a late vote delays the whole block.
+
+## A lower limit
+
+With [segments](segments.md), parity adds up to a third to a relay's upload, so the rate is now 400 Mbit/s. On 80 machines, the busiest validator then sent 427 Mbit/s in the surge instead of 535, and the median 335 instead of 258.
+With 1% loss, they sent 524 and 466. At 500,000/s the limit is 1.15 times the mean either way, and the busiest had sent 682.
+
+The price is a longer detour. A model of the choice (`model_relays.py` in `patches/segments-harness.patch`), without loss and with 14 relays excluded:
+
+| limit, Mbit/s | batches relayed abroad | ms to the proposer: mean; p99 | ms to the 31st seat: mean; p99 |
+|--:|--:|--:|--:|
+| 400 | 19% | 84; 207 | 137; 226 |
+| 480 | 14% | 82; 195 | 133; 219 |
+| 550 | 9% | 80; 182 | 128; 197 |
+
+The lower limit was kept because relaying costs CPU time, which validators with four cores lack most. The proposers' copies now also overtake the relay's queue.
+
+## Slow relays
+
+A relay on a starved host is often slow without being late enough for its exclusion, each late relay raises the timeout by 100 ms, and one timely probe readmits it. `patches/relay-delays.patch` adds each relay's own
+smoothed excess delay to its estimate. In a model with 12 slow relays of 60 (`model_slow_relays.py`), the time until the slot changed as follows, in ms. The delays are assumed, not measured.
+
+| mean delay of a slow relay | p99 | p99.9 |
+|--:|--:|--:|
+| none | 880 to 878 | 929 to 927 |
+| 100 | 914 to 902 | 1,074 to 1,000 |
+| 400 | 958 to 910 | 1,462 to 1,146 |
+
+It is not merged. With it, a simulated recovery on links of 5 Mbit/s paused for 9.5 s. That test then also failed without it, at 5.3 s, for a cause that is now removed, so it deserves another try. The patch's own test has not been run.
