@@ -32,7 +32,7 @@ so the rows with an MTU of 1,500 also show a lack of CPU time. Each row is one r
 Without loss, at an MTU of 9,000, TCP had 13/27/152 and 35/89/445, and segments 1/4/12 and 27/58/89. The outbound votes' p90 fell from 28 to 8 ms, because the pacer keeps the link's queue short.
 Segments have no slow start, so the padding of new connections is deleted.
 
-REPEATED_RUNS
+The rows "Segments" and the figures without loss are of the first version, with ChaCha20. None of these runs was repeated.
 
 ## On 80 machines
 
@@ -65,7 +65,7 @@ before, and 0.30 at 40,000/s. So their CPU time did not rise, and the goal of cu
 | Decoder | The library's, with a direct error locator | Its transform over the whole field was 10% of the profile with only 7% of the batches decoded, and any peer could have caused it with 1 kB. |
 | Pace | A fixed 1 Gbit/s | That is the documented link. A slower one falls back to TCP, and a faster one loses 30 ms on the nearest peers. |
 
-With the cipher and the decoder changed together, the relay's CPU time at 1% loss was 0.14 cores at 8 broadcasts/s. Before, it was 0.22 at 12/s.
+These two were not measured alone. With both changed, the relay's CPU time at 1% loss was 0.14 cores at 8 broadcasts/s. Before, it was 0.22 at 12/s.
 
 ## Full links
 
@@ -80,11 +80,21 @@ Seven seats, longest gap in finality, with a limit of 5 s:
 | each path alone | 4.5 to 7.8, and no recovery |
 | half of the paths suspend all; bursts count like delay; gateways get their copies last | 11.9; 2.3; 3.2 |
 | and the suspension lasts while TCP has a backlog | 2.9; 2.2; 1.6; 1.7; 1.5 |
-| and only segments are reordered | FINAL_FLC |
+| and only segments are reordered | 3.3; 2.5; 1.9; 2.1 |
 
 With the gateways last in the mempool's own order, a simulated recovery on 5 Mbit/s took 5.3 s. Connections send in parallel, so that order now exists only in the segments' queue.
 
-STALL_TEXT
+**The recovery from a stall on those links is still marginal.** The suspensions expire during the stall, so the catch-up starts as a burst that the link drops. Every run recovered, but some paused for longer than the limit.
+These runs shared four cores, and the builds also differ by other changes, except for the last two rows:
+
+| build | longest gap after a stall of 30 s, s |
+|---|---|
+| before segments (fde5dee2) | 3.4; 4.0; 4.8; one more under 5 |
+| segments | 8.4; 2.1; 5.7; 3.5; 4.1; 5.1; 3.8; 5.2; one more failure |
+| and a response beyond 160 kB uses TCP, and overdue receipts count as a full link | 2.8; 3.5; 3.4; 5.3; 1.4; 2.6; 3.5 |
+| that build with segments switched off | 4.0; 3.2 |
+
+The third row is merged. Its two changes were not measured apart, nor on separate machines, and the surge on these links was not repeated with them.
 
 ## What lost
 

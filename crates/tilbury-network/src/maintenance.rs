@@ -61,7 +61,7 @@ fn detect_blocked_udp(shared: &Shared, now: Instant) {
 fn detect_full_uplink(shared: &Shared, now: Instant) {
     let mut sessions = shared.list_sessions();
     sessions.retain(|it| it.budget.is_reserved.load(Ordering::Relaxed) && it.peer_version.decodes_version_6_messages());
-    let full_count = sessions.iter().filter(|it| it.path.lock().segment_sender.shows_full_queue(now)).count();
+    let full_count = sessions.iter().filter(|it| it.path.lock().shows_full_queue(now)).count();
     let backlog_count =
         sessions.iter().filter(|it| it.send_queues[Route::Bulk as usize].has_overdue_frame(now)).count();
     shared.uplink.lock().record_paths(sessions.len(), full_count, backlog_count, now);

@@ -147,9 +147,14 @@ impl Path {
         Some(Plan { message_id: self.last_message_id, transmissions, has_tcp_copy })
     }
 
-    /// Returns whether a bulk message of `size` bytes may travel as segments, and charges it to their rate limit.
-    pub(crate) fn admit_segments(&mut self, size: usize, now: Instant) -> bool {
-        self.get_state(now).is_usable() && self.segment_sender.admit_message(size, now)
+    /// Returns whether `message` may travel as segments, and charges it to their rate limit.
+    pub(crate) fn admit_segments(&mut self, message: &SegmentedMessage, now: Instant) -> bool {
+        self.get_state(now).is_usable() && self.segment_sender.admit_message(message, now)
+    }
+
+    /// See [`SegmentSender::shows_full_queue`].
+    pub(crate) fn shows_full_queue(&self, now: Instant) -> bool {
+        self.segment_sender.shows_full_queue(self.get_state(now).is_usable(), now)
     }
 
     fn get_address(&self) -> Option<SocketAddr> {

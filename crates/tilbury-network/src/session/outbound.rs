@@ -127,7 +127,7 @@ impl Session {
         let (route, link_delay) = (Route::from(priority), self.faults.get_delay(&self.peer));
         let mut frame = Frame { kind: FrameKind::Message, id: 0, payload: payload.clone() };
         if let Some(message) = segmented.as_ref().filter(|_| self.peer_version.decodes_version_6_messages()) {
-            if self.path.lock().admit_segments(payload.len(), now) {
+            if self.path.lock().admit_segments(message, now) {
                 let release_time = now + link_delay + schedule.extra_delay;
                 let transmission =
                     SegmentTransmission { session: self.clone(), message: message.clone(), release_time };

@@ -20,6 +20,8 @@ use crate::token_bucket::{TokenBucket, compute_transfer_time};
 const MAX_PACKET_SIZE: usize = 8952;
 /// This much time's worth of [`SEGMENT_BYTES_PER_SECOND`] may be sent at once.
 const SEND_BURST: Duration = Duration::from_millis(125);
+/// The same for a fetch. A longer response is a catch-up, which needs TCP's congestion control more than a low latency.
+const FETCH_BURST: Duration = Duration::from_millis(20);
 /// Time in queues from which a message is late. It is below the delay at which gateways regard links as full.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// Time beyond the round trip without a receipt, from which new messages use TCP. That bounds what a path gets without
@@ -93,18 +95,23 @@ impl SegmentSender {
         self.congestion.is_congested(now)
     }
 
-    pub(crate) fn shows_full_queue(&self, now: Instant) -> bool {
-        self.congestion.shows_full_queue(now)
+    /// Returns this path's evidence that the node's link is full. A full link can drop the receipts too.
+    pub(crate) fn shows_full_queue(&self, is_peer_heard: bool, now: Instant) -> bool {
+        self.congestion.shows_full_queue(now) || (is_peer_heard && self.is_receipt_overdue(now))
     }
 
-    /// Returns whether a further message of `message_size` may travel as segments, and charges it to the rate limit.
-    pub(crate) fn admit_message(&mut self, message_size: usize, now: Instant) -> bool {
-        let is_overdue = |sent: &SentMessage| now - sent.send_time > self.get_round_trip() + MAX_RECEIPT_DELAY;
-        let cost = compute_transfer_time(message_size, SEGMENT_BYTES_PER_SECOND);
+    fn is_receipt_overdue(&self, now: Instant) -> bool {
+        self.unconfirmed.front().is_some_and(|sent| now - sent.send_time > self.get_round_trip() + MAX_RECEIPT_DELAY)
+    }
+
+    /// Returns whether `message` may travel as segments, and charges it to the rate limit.
+    pub(crate) fn admit_message(&mut self, message: &SegmentedMessage, now: Instant) -> bool {
+        let cost = compute_transfer_time(message.payload.bytes.len(), SEGMENT_BYTES_PER_SECOND);
+        let burst = if message.schedule.is_low_priority { SEND_BURST } else { FETCH_BURST };
         self.properties.is_some()
             && !self.is_congested(now)
-            && !self.unconfirmed.front().is_some_and(is_overdue)
-            && self.bucket.try_consume(now, cost, SEND_BURST).is_some()
+            && !self.is_receipt_overdue(now)
+            && self.bucket.try_consume(now, cost, burst).is_some()
     }
 
     /// Replaces the content of `packets` with those of `message`, and returns the size of each. Returns `None` if the

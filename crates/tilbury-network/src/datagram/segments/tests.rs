@@ -45,7 +45,7 @@ impl Link {
     }
 
     fn admit_message(&mut self) -> bool {
-        self.sender.admit_message(MESSAGE_SIZE, self.now)
+        self.sender.admit_message(&self.message, self.now)
     }
 
     fn seal_message(&mut self) -> Vec<Vec<u8>> {
@@ -139,8 +139,10 @@ fn missing_receipt_stops_new_messages_and_then_times_out() {
     link.seal_message();
     link.advance_time(ROUND_TRIP_MS + 500);
     assert!(link.admit_message());
+    assert!(!link.sender.shows_full_queue(true, link.now));
     link.advance_time(1);
     assert!(!link.admit_message());
+    assert_eq!([true, false].map(|is_peer_heard| link.sender.shows_full_queue(is_peer_heard, link.now)), [true, false]);
     for (duration_ms, expected_ids) in [(499, vec![]), (1, vec![1])] {
         link.advance_time(duration_ms);
         link.sender.expire_messages(true, link.now);
@@ -213,6 +215,14 @@ fn both_ends_limit_the_rate_and_a_receipt_covers_all_unconfirmed_messages() {
         delivered_count += link.receive_packets(packets);
     }
     assert_eq!(delivered_count, 134);
+}
+
+#[test]
+fn long_response_leaves_all_but_its_first_messages_to_tcp() {
+    let mut link = Link::new(8948);
+    let payload = CodedPayload::new(link.message.payload.bytes.clone());
+    link.message = Arc::new(SegmentedMessage { payload, schedule: Schedule::default() });
+    assert_eq!((0..100).filter(|_| link.admit_message()).count(), 3);
 }
 
 #[test]
