@@ -209,7 +209,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: New clients will soon be unable to start. See "Publishing checkpoints" in the runbook.
-  # What payers and payees see. docs/monitoring.md describes these metrics.
+  # What payers and payees see. docs/operate/monitoring.md describes these metrics.
   - name: tilbury-clients
     rules:
       - alert: TilburyClientDown

@@ -14,7 +14,7 @@ At full size and 140,000 to 250,000 transfers/s, the ledger's threads waited for
 | Pause a verification between chunks | Not built. A group of 512 costs 45% more per signature than one of 2,048. |
 | **Start a job only if a core is left for it** | Chosen. The mempool's scheduler already decides when each job of at most 35 ms starts. A batch that has not started has no thread, so its priority can rise at no cost. |
 
-The ledger reports one of three loads: idle, preparing the next block, or awaited by a vote or a proposal. [architecture.md](../docs/architecture.md#inside-a-node) has the resulting limits. Snapshots and deltas stay at a low thread
+The ledger reports one of three loads: idle, preparing the next block, or awaited by a vote or a proposal. [architecture.md](../docs/contributing/code-structure.md#inside-a-node) has the resulting limits. Snapshots and deltas stay at a low thread
 priority, because nothing waits for them.
 
 The measured time of a signature used to include the wait for the ledger's core. It no longer does, so the capacity now takes the ledger's time from the verifiers' budget.

@@ -57,7 +57,7 @@ cannot invalidate it.
 
 ## Review
 
-A model that did not write the contract read `contracts/src` and the relayer at bc70a53, against EIP-2537, [protocol.md](../docs/protocol.md)
+A model that did not write the contract read `contracts/src` and the relayer at bc70a53, against EIP-2537, [protocol.md](../docs/specification/protocol.md)
 and the Rust verifier. **It found no way to forge, repeat or skip a payout.** It is a reading with added test vectors, not an audit. The
 available copy of the EIP is a draft with other addresses; the addresses were compared with a second source, and the tests call them on anvil.
 

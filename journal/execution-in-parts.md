@@ -22,7 +22,7 @@ Deferring the receipts would gain 15 ms more, and raise no throughput. So the pr
 
 ## Design
 
-[docs/consensus.md](../docs/consensus.md#announcements) has the rules. These are the reasons, and the alternatives that were rejected by argument, not by measurement.
+[docs/consensus.md](../docs/specification/consensus.md#announcements) has the rules. These are the reasons, and the alternatives that were rejected by argument, not by measurement.
 
 **The ledger knows nothing of announcements.** It keeps one open block, and continues it for any block that starts with the same parent, slot, proposer, signal, operations and batches. So a false announcement
 can only waste time. The speculative block of 0.5.0, with its hidden result, is deleted: a whole announcement is now one part.
@@ -98,7 +98,7 @@ without AVX-512. The rate rises to 250,000/s within 4 s. Each row is three alter
 
 With executions of 300 ms, the median latency is within 60 ms of that with 2 ms. A load that keeps the ledger busy for 560 ms of each slot was an overload for 0.5.0. It now has no refusal and a p99 of 2,194 ms.
 
-What a lie costs: 45 seats, executions of 300 ms, and 14 seats that withhold half of their proposals. Three seeds each, with the [rules for backups](../docs/consensus.md#rounds) that wait for the ledger:
+What a lie costs: 45 seats, executions of 300 ms, and 14 seats that withhold half of their proposals. Three seeds each, with the [rules for backups](../docs/specification/consensus.md#rounds) that wait for the ledger:
 
 | the 14 seats announce | p50 | p99 | longest stall |
 |---|--:|--:|--:|

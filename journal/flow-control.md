@@ -31,7 +31,7 @@ Putting the best of three back into the final code raises the p99 from 3,124-3,3
 
 ## The design
 
-[usual-rates.md](usual-rates.md) continues this entry. [docs/mempool.md](../docs/mempool.md#flow-control) has the rules. There are three controllers: the capacity for validators' CPU, the delivery limit for links, and the recovery window for a stall's backlog.
+[usual-rates.md](usual-rates.md) continues this entry. [docs/mempool.md](../docs/specification/mempool.md#flow-control) has the rules. There are three controllers: the capacity for validators' CPU, the delivery limit for links, and the recovery window for a stall's backlog.
 
 **Why the capacity follows the time of a block, and not only its lateness.** With execution in parts, a block is not late at all until the ledger is full. A controller that sees only lateness must admit everything until then, to take a twelvefold step.
 At ten times the capacity, that is over ten blocks before the first signal. The time per transaction predicts the limit from a light load. Lateness still acts, because execution after the slot's start counts 1.5 times.

@@ -39,6 +39,6 @@ conversions for what they would need to copy.
 Only the configuration's five lines and the consumer's SQL could move without a copy. A crate for those two would split the consumer's conversion from the half that needs live code. A crate
 above the others would need their private functions to be public, and the node could not call it.
 
-So each crate has one `migrations` module, and [one table](../docs/storage.md#conversions) lists the entry points. The node's three modules became one, and so did the gateway's two.
+So each crate has one `migrations` module, and [one table](../docs/specification/storage.md#conversions) lists the entry points. The node's three modules became one, and so did the gateway's two.
 `BaseRound` moved from the consensus crate's module into its engine, because it is a rule of the protocol. Live code still imports these modules: the node in three files, and every other
 crate in one. The goal that it imports none is not met.

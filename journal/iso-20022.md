@@ -13,7 +13,7 @@ with one UETR are one payment.
 ## The UETR table
 
 A UETR has no time, so it cannot be the ledger's ID without costing a permanent key. The flow's table of sent payments maps it to a UUIDv7 and to its content, under a unique constraint, and
-[the manual](../docs/banks.md#the-database) says what a restore means. The plan was a second mode without a database, in which the UETR is a permanent name. It was not built. The flow needs the database
+[the manual](../docs/send/banks.md#the-database) says what a restore means. The plan was a second mode without a database, in which the UETR is a permanent name. It was not built. The flow needs the database
 anyway, for the receiver's acceptances and for the sender's first decision, without which one replica could report a rejection while another pays. At 1,000 payments/s, names would also fill an asset's quota of 25
 million in seven hours.
 

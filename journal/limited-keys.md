@@ -8,7 +8,7 @@ would not ask the service at all. Only the ledger can enforce it.
 
 ## Decision
 
-An account lists limited keys, each with an expiry and, per asset, a maximum per payment and a limit for any 24 hours. [The specification](../docs/compound-transactions.md#limited-keys) has the rules.
+An account lists limited keys, each with an expiry and, per asset, a maximum per payment and a limit for any 24 hours. [The specification](../docs/specification/compound-transactions.md#limited-keys) has the rules.
 The promise is about receipts, so a test can check it without knowing them: no 24 hours of the key's transactions take more than the limit from the account.
 
 ## Each way around the limit

@@ -96,7 +96,7 @@ All 11 changes were reported. The first seven were made one at a time to the rec
 ### A wrong error code
 
 If no gateway is usable, `hold capture` and `hold release` fail with the code `other`. `transfer` and `hold create` then fail with `chain_unavailable`, which
-[tells a script to run the command again](../docs/payments.md#errors). It happened six times during stalls, and lost nothing. To reproduce it, create a hold on a `devnet`, run `devnet down`, and
+[tells a script to run the command again](../docs/send/payments.md#errors). It happened six times during stalls, and lost nothing. To reproduce it, create a hold on a `devnet`, run `devnet down`, and
 run `tilbury --json hold capture`. By reading, `fetch_state` in `commands/hold.rs` returns the client's error without converting it to a `PayError`. It was fixed after this check, with a test.
 
 ### Changed tests
@@ -217,7 +217,7 @@ b12d851 fixes them. It and the crate's other changes up to 3806bb4 were read too
    A seat can still evict its real statements from the search with four higher ones.
 3. **An ack could be lost for its whole round**, if the signer's wait restarted while the ack waited for the disk.
 
-Two differences from [consensus.md](../docs/consensus.md) are harmless. A validator may lock in the round that it loaded if its watermark was lower, because it cannot have acked there. Answers to signature
+Two differences from [consensus.md](../docs/specification/consensus.md) are harmless. A validator may lock in the round that it loaded if its watermark was lower, because it cannot have acked there. Answers to signature
 requests do not count towards the 32 responses per peer; only the network's frame rate limits them.
 
 ### Changed tests since 904d789
@@ -405,7 +405,7 @@ conflicting votes, exceeded a lag of 3 or left a transfer unresolved. Two of the
 
 ### Review of bee3099
 
-- The code matches [Fencing](../docs/fencing.md). A validator still signs only after it has caught up and a quorum has answered.
+- The code matches [Fencing](../docs/specification/fencing.md). A validator still signs only after it has caught up and a quorum has answered.
 - **Rollback detection is slightly weaker.** The 750 ms now include the query's round trip, and a later answer is discarded. In the
   unit tests' cluster with 160 ms links, the last seat's answer counts if it connects up to about 430 ms after the quorum; on e02be81,
   about 600 ms. [start-up-wait.md](start-up-wait.md) states this.

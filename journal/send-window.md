@@ -18,7 +18,7 @@ With a window of two blocks it took 7.1 s and 555 batches, but 1,252 transfers w
 
 ## Design
 
-[mempool.md](../docs/mempool.md#flow-control) has the rules. No message changed, so nodes of e9de842 interoperate. The rate of one sender stays,
+[mempool.md](../docs/specification/mempool.md#flow-control) has the rules. No message changed, so nodes of e9de842 interoperate. The rate of one sender stays,
 because it isolates senders and admits nothing. So does the rate above which a gateway uses relays, which only selects a route.
 
 | option that was not built | why not |

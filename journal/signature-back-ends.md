@@ -35,7 +35,7 @@ These figures are from a prototype, on one busy Zen 4 machine with AVX-512 hidde
 
 ## Choice
 
-The crate `tilbury-signatures`, which [the manual](../docs/signatures.md) describes. Relays attach hints from 30,000 transfers/s on. Below that, hints would save under 0.1 cores.
+The crate `tilbury-signatures`, which [the manual](../docs/specification/signatures.md) describes. Relays attach hints from 30,000 transfers/s on. Below that, hints would save under 0.1 cores.
 
 The first plan was to drop hints when `are_links_full`. That flag is also set by a large backlog, so it would have removed the hints just when the CPU is short. Instead, [compact batches](compact-batches.md) pay for their bytes.
 

@@ -54,7 +54,7 @@ The wiped validator needed 7.7 to 8.9 s in the first half hour, and 12.4 to 13.7
 
 ## Why memory and disk grow
 
-The national mix adds state that does not expire within an hour. By its shares, that is 1.4 million accounts and 2.6 million keys that last a day. At [the documented sizes](../docs/storage.md#the-state-in-memory), they take about 250 MiB per hour.
+The national mix adds state that does not expire within an hour. By its shares, that is 1.4 million accounts and 2.6 million keys that last a day. At [the documented sizes](../docs/specification/storage.md#the-state-in-memory), they take about 250 MiB per hour.
 Recipients also get balances in further assets, which were not counted. A snapshot had 246 MB at height 400, and 418 MB at height 4,800.
 
 - **A restart frees almost nothing.** In the last period, `validator-3` was under ten minutes old and had 1,779 MiB, against the 1,784 MiB of `validator-0`. So a validator's growth follows the state, and not the age of its process.

@@ -33,7 +33,7 @@ allocations, rewards, stake that is bonded or withdrawn, and slashed stake.
 ## Measurements
 
 Five payers sent 200,000 payments each to one account, 80% to one lane, on a local cluster. The million IDs and amounts of the CSV
-equal those of the payers' result files. [The manual](../docs/statements.md#speed) has the times: 4.2 to 5.2 s, with 9 µs of CPU time
+equal those of the payers' result files. [The manual](../docs/send/statements.md#speed) has the times: 4.2 to 5.2 s, with 9 µs of CPU time
 per receipt. The last tenth of the payments took 45 MiB against 51 MiB for all, so memory does not follow the count.
 
 Pages are fetched concurrently because sequence numbers make their bounds known in advance. One request at a time would be 3,907

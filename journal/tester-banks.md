@@ -42,7 +42,7 @@ The last campaign ran twice, because its harness first crashed on a process of P
 
 ## Histories
 
-Each run has `bench`'s own checks and the [history checker](../docs/history-checker.md). Unless noted, it has 7 seats, 3 gateways, the reference delays and the national mix.
+Each run has `bench`'s own checks and the [history checker](../docs/contributing/history-checker.md). Unless noted, it has 7 seats, 3 gateways, the reference delays and the national mix.
 
 | run | commit | seed | offered/s | faults | result |
 |---|---|--:|--:|---|---|

@@ -1,4 +1,4 @@
-"""Reads a history directory, as docs/history-format.md specifies it."""
+"""Reads a history directory, as docs/contributing/history-format.md specifies it."""
 
 import json
 from collections.abc import Iterator

@@ -1,4 +1,4 @@
-"""One day of a remittance back end. docs/remittance-guide.md explains it."""
+"""One day of a remittance back end. docs/send/remittance-guide.md explains it."""
 
 import argparse
 import hashlib

@@ -10,7 +10,7 @@ certificates and passes them on. What excludes a copy is not that a session is d
 per key at a time.
 
 **Fix.** A process whose sessions are no quorum asks the missing seats, through a few other seats, for a signed
-[grant](../../docs/fencing.md#one-process-per-key) that lasts 3 s. Sessions and grants exclude each other per key, so a session
+[grant](../../docs/specification/fencing.md#one-process-per-key) that lasts 3 s. Sessions and grants exclude each other per key, so a session
 now counts only once the peer has answered in it. The process ID is the first half of the existing request ID, so a healthy network
 sends nothing that 0.2.0 cannot decode. A seat that sees a second process also withdraws its answer to the one that waits, which
 could otherwise collect a quorum from successive reconnections.

@@ -1,4 +1,4 @@
-// Runs the sales of one lane. till.d.ts documents it, and docs/checkout.md has the rules.
+// Runs the sales of one lane. till.d.ts documents it, and docs/receive/checkout.md has the rules.
 import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
 import { ChainClock, readCorrectedTime } from "./clock.js";
 import { deletePayments, hasAbandonedPayment } from "./forks.js";

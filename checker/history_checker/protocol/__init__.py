@@ -1,1 +1,1 @@
-"""The protocol, implemented from docs/protocol.md and docs/ledger.md alone."""
+"""The protocol, implemented from the pages of docs/specification/ alone."""

@@ -1,4 +1,4 @@
-//! The access tokens of restricted gateways, and the requests on which an operator issues them (`docs/access.md`).
+//! The access tokens of restricted gateways, and the requests on which an operator issues them (`docs/operate/access.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

@@ -1,4 +1,4 @@
-//! The archive of final blocks and receipts on object storage. `docs/archive.md` specifies its layout.
+//! The archive of final blocks and receipts on object storage. `docs/operate/archive.md` specifies its layout.
 //!
 //! Every object's name and content follow from the chain alone, and no object is ever replaced or deleted. So any number
 //! of uploaders can work at once, and each can stop at any point. The store is untrusted: a reader checks every receipt

@@ -1,4 +1,4 @@
-/* The Tilbury light client. docs/c-library.md is its manual. cbindgen generates this file.
+/* The Tilbury light client. docs/receive/c-library.md is its manual. cbindgen generates this file.
  *
  * Every pointer must be valid for the call, and one client must not be used by two threads at once. A function that
  * returns a TilburyCode writes its outputs only with TILBURY_CODE_OK. Otherwise tilbury_get_error_message names the cause.

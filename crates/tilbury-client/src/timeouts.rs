@@ -1,7 +1,7 @@
 //! The SDK's timeouts, retry delays and polling intervals. The submitter's flow control has its own, which follow the
 //! measured round trip.
 //!
-//! `docs/connections.md` states those that a user can observe.
+//! `docs/reference/connections.md` states those that a user can observe.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! Adds one kind of open-loop traffic that `tilbury bench` does not send, to a `tilbury bench --dir DIRECTORY` on this
-//! machine. It prints the answers per second and the response times. `docs/benchmarking.md` has examples.
+//! machine. It prints the answers per second and the response times. `docs/contributing/benchmarking.md` has examples.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

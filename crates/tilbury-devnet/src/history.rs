@@ -1,4 +1,4 @@
-//! The record files of `--history`. `docs/history-format.md` specifies their bytes.
+//! The record files of `--history`. `docs/contributing/history-format.md` specifies their bytes.
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};

@@ -144,7 +144,7 @@ pub enum ServerConfigError {
     /// Other machines can reach this address, and the operator has not chosen who may use it.
     #[error(
         "listen_address {0} is not a loopback address, so `access` is required. Beside it, set access = \"open\" to let \
-         anyone read every account and transfer, or access.restricted.operators = [\"ADDRESS\"] to require tokens (docs/access.md)"
+         anyone read every account and transfer, or access.restricted.operators = [\"ADDRESS\"] to require tokens (docs/operate/access.md)"
     )]
     MissingAccess(SocketAddr),
     /// No key can sign a token.

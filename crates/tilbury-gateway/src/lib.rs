@@ -12,7 +12,7 @@
 //!
 //! An [`Edge`] runs the same `push` and `http` modules without a node. The `backend` trait is what differs.
 //!
-//! `docs/api.md` describes the API.
+//! `docs/specification/api.md` describes the API.
 
 #![forbid(unsafe_code)]
 

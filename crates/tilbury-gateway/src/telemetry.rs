@@ -1,4 +1,4 @@
-//! The descriptions of the gateway's metrics, and the gauges that are sampled. `docs/gateway.md` lists them.
+//! The descriptions of the gateway's metrics, and the gauges that are sampled. `docs/operate/gateway.md` lists them.
 
 use metrics::{describe_counter, describe_gauge, describe_histogram, gauge};
 

@@ -1,4 +1,4 @@
-//! Authenticated, encrypted connections between nodes. Payloads are opaque. `docs/network.md` specifies the protocol.
+//! Authenticated, encrypted connections between nodes. Payloads are opaque. `docs/specification/network.md` specifies the protocol.
 //!
 //! A *session* with a peer consists of three TLS connections, so that no class of traffic queues behind another, and of
 //! a path for UDP datagrams, which carry most messages. Messages may be lost and reordered.

@@ -1,4 +1,4 @@
-//! The help text of every metric of a node. `docs/operations.md` lists the same names.
+//! The help text of every metric of a node. `docs/operate/operations.md` lists the same names.
 
 const HISTOGRAMS: &[(&str, &str)] = &[
     ("fsync_seconds", "Duration of one group of durable writes."),

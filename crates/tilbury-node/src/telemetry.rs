@@ -1,4 +1,4 @@
-//! Prometheus metrics. `docs/operations.md` lists them.
+//! Prometheus metrics. `docs/operate/operations.md` lists them.
 
 use std::sync::LazyLock;
 

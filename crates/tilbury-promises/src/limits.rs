@@ -27,7 +27,7 @@ pub fn compute_stall_limit_us(parameters: &ChainParameters, vote_delay_us: u64) 
     2 * vote_delay_us + GRACE_US.max(STALL_SLOT_COUNT * parameters.slot_duration_ms * 1000)
 }
 
-/// The terms of the stall bound that `docs/consensus.md` derives for any set and any faults.
+/// The terms of the stall bound that `docs/specification/consensus.md` derives for any set and any faults.
 #[derive(Clone, Copy, Debug)]
 pub struct StallModel {
     /// `S`: the duration of a slot.

@@ -1,4 +1,4 @@
-//! The relayer of the bridge contract in `contracts/`. `docs/evm-bridge.md` is its manual.
+//! The relayer of the bridge contract in `contracts/`. `docs/receive/evm-bridge.md` is its manual.
 //!
 //! A relayer stores nothing, and nobody has to trust it. Each step reads the contract, verifies the gateways' chains from
 //! its trusted state, and sends what it lacks if a simulation succeeds. So a crash, a second relayer and a

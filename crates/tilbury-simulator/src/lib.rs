@@ -1,6 +1,6 @@
 //! Runs the node's replica, the ledger and the light client in virtual time, under faults and Byzantine validators.
 //!
-//! A [`Scenario`] determines a run completely. `docs/simulation.md` lists the faults and the checked properties.
+//! A [`Scenario`] determines a run completely. `docs/contributing/simulation.md` lists the faults and the checked properties.
 //!
 //! ```
 //! use tilbury_simulator::{Scenario, run_scenario};

@@ -1,4 +1,4 @@
-//! The durable files of a node. All I/O is blocking. `docs/storage.md` specifies the formats.
+//! The durable files of a node. All I/O is blocking. `docs/specification/storage.md` specifies the formats.
 //!
 //! Every store is built on one of two primitives: [`write_atomic_file`] for a value that is replaced, and
 //! [`RecordFile`] for values that are appended. A store locks its directory against other processes.

@@ -1,7 +1,7 @@
 //! Encodings, hashes, signatures and Merkle proofs of the Tilbury protocol.
 //!
 //! Every type has one canonical Borsh encoding. Enum variants are kind tags: append new variants and never reorder
-//! them. `docs/protocol.md` specifies the bytes.
+//! them. `docs/specification/protocol.md` specifies the bytes.
 
 #![no_std]
 #![forbid(unsafe_code)]

@@ -1,4 +1,4 @@
-# What a validator and a gateway share. docs/deployment.md has the steps.
+# What a validator and a gateway share. docs/operate/deployment.md has the steps.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:

@@ -1,4 +1,4 @@
-# docs/monitoring.md has the steps and the fees. Scrape the port `metrics` as the job tilbury-probe.
+# docs/operate/monitoring.md has the steps and the fees. Scrape the port `metrics` as the job tilbury-probe.
 apiVersion: apps/v1
 kind: Deployment
 metadata:

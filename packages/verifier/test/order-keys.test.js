@@ -20,7 +20,7 @@ function formatTimedId(idTimeMs) {
   return `${digits.slice(0, 8)}-${digits.slice(8)}-7000-8000-000000000000`;
 }
 
-/** Returns the changeover of the signer on the chain of `client`, which lists `name`. The domains are those of docs/protocol.md. */
+/** Returns the changeover of the signer on the chain of `client`, which lists `name`. The domains are those of docs/specification/protocol.md. */
 function buildChangeover(client, name) {
   const hash = (...parts) => createHash("sha256").update(Buffer.concat(parts.map((part) => Buffer.from(part)))).digest();
   const keyId = hash([37], [0, 0, 0, 0], name).subarray(0, 16);

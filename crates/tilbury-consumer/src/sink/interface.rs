@@ -92,7 +92,7 @@ pub enum SinkError {
     /// The sink has the payment with this sequence number from a block that the consumer's chain lacks.
     #[error(
         "the sink has payment #{0} from another fork than that of the gateways, so payments would be skipped; see \"Recover a \
-         sink\" in docs/sinks.md"
+         sink\" in docs/receive/sinks.md"
     )]
     ForkedPayment(u64),
     /// The cursor contradicts the operator or the chain.

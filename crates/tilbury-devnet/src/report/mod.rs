@@ -1,4 +1,4 @@
-//! The report of a run. `docs/benchmarking.md` explains each key.
+//! The report of a run. `docs/contributing/benchmarking.md` explains each key.
 
 mod chain;
 mod faults;

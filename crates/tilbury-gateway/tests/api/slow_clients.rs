@@ -16,7 +16,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
 use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
 use crate::subscriber::{Subscriber, open_socket, receive_bytes};
 
-/// The limit of `docs/gateway.md` on request bodies, and on block contents.
+/// The limit of `docs/operate/gateway.md` on request bodies, and on block contents.
 const MAX_BUFFERED_SIZE: usize = 256 << 20;
 
 async fn read_status_line(connection: &mut TcpStream) -> String {

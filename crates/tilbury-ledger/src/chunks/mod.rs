@@ -1,4 +1,4 @@
-//! A snapshot as a set of chunks that verify singly. `docs/sync.md` specifies the format.
+//! A snapshot as a set of chunks that verify singly. `docs/specification/sync.md` specifies the format.
 //!
 //! The chunks form a tree. The final header authenticates the *head*, and each verified chunk yields the [`ChunkSpec`]s of
 //! its children. A spec accepts exactly one byte string, so every holder of a snapshot has the same chunks, and an invalid

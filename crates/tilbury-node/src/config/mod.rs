@@ -1,4 +1,4 @@
-//! The node's TOML configuration. `docs/operations.md` documents every key.
+//! The node's TOML configuration. `docs/operate/operations.md` documents every key.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};

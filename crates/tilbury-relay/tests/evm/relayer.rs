@@ -556,7 +556,7 @@ async fn evm_relayer_pays_after_a_recovery_between_two_of_its_steps() {
     assert_eq!(run_steps(&mut relayer, 2).await, ["payout"]);
 }
 
-/// The steps of "Move a lane to a new contract" in docs/evm-bridge.md.
+/// The steps of "Move a lane to a new contract" in docs/receive/evm-bridge.md.
 #[tokio::test]
 #[ignore = "needs anvil"]
 async fn evm_lane_moves_from_the_released_contract_without_a_repeated_or_skipped_payout() {

@@ -85,7 +85,7 @@ impl Workspace {
         parse_lines(&self.read_file(output_name))
     }
 
-    /// Waits until the consumer with `output_name` has subscribed, after which docs/terminal.md allows payments.
+    /// Waits until the consumer with `output_name` has subscribed, after which docs/receive/terminal.md allows payments.
     pub(crate) fn wait_for_consumer(&self, output_name: &str) {
         self.wait_for_event(output_name, "subscribed");
     }

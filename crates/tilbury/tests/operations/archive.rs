@@ -1,4 +1,4 @@
-//! The procedures of `docs/archive.md`.
+//! The procedures of `docs/operate/archive.md`.
 
 use serde_json::json;
 use tilbury_api::ExportedBlock;

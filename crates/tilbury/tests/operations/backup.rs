@@ -6,7 +6,7 @@ use crate::network::Network;
 use crate::node::Node;
 use crate::workspace::Workspace;
 
-const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+const RUNBOOK: &str = include_str!("../../../../docs/operate/runbook.md");
 
 /// Runs the runbook's line that starts with `prefix` on the data directory of `node`.
 fn run_documented_command(node: &Node, prefix: &str) {

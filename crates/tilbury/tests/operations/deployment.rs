@@ -1,4 +1,4 @@
-//! The files of `deploy/` and the tables of `docs/operations.md` agree with the code.
+//! The files of `deploy/` and the tables of `docs/operate/operations.md` agree with the code.
 
 use std::collections::BTreeSet;
 
@@ -11,8 +11,8 @@ use crate::node::{GATEWAY_CONFIG, VALIDATOR_CONFIG, send_request};
 use crate::workspace::Workspace;
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
-const MONITORING_PAGE: &str = include_str!("../../../../docs/monitoring.md");
-const OPERATIONS_PAGE: &str = include_str!("../../../../docs/operations.md");
+const MONITORING_PAGE: &str = include_str!("../../../../docs/operate/monitoring.md");
+const OPERATIONS_PAGE: &str = include_str!("../../../../docs/operate/operations.md");
 
 fn remove_histogram_suffix(name: &str) -> &str {
     name.strip_suffix("_bucket").or(name.strip_suffix("_count").filter(|it| it.ends_with("_seconds"))).unwrap_or(name)
@@ -63,7 +63,7 @@ fn alerts_and_documentation_name_the_metrics_that_nodes_and_clients_serve() {
     let mut served: BTreeSet<_> = declared_names.flat_map(list_metric_names).collect();
     assert_eq!(&list_metric_names(ALERTS) - &served, BTreeSet::new());
     let mut documented = &list_metric_names(OPERATIONS_PAGE) | &list_metric_names(MONITORING_PAGE);
-    // These appear at their first event, and `docs/gateway.md` lists the gateway's own.
+    // These appear at their first event, and `docs/operate/gateway.md` lists the gateway's own.
     for names in [&mut served, &mut documented] {
         names.retain(|name| !["tilbury_invalid_messages_total", "tilbury_requested_batches_total"].contains(name));
         names.retain(|name| !name.starts_with("tilbury_gateway_"));

@@ -1,4 +1,4 @@
-//! The procedures of `docs/operations.md` and `docs/runbook.md`, on real processes and without `devnet`.
+//! The procedures of `docs/operate/operations.md` and `docs/operate/runbook.md`, on real processes and without `devnet`.
 
 mod admin_access;
 mod archive;

@@ -1,4 +1,4 @@
-//! A probe and a terminal that export every metric of `docs/monitoring.md`.
+//! A probe and a terminal that export every metric of `docs/operate/monitoring.md`.
 
 use tilbury_devnet::PortLease;
 

@@ -225,7 +225,7 @@ fn recovery_of_a_validator_that_is_a_gateway_stores_its_receipts() {
 
 #[test]
 fn runbook_keeps_the_steps_that_later_procedures_depend_on() {
-    let sections: Vec<_> = include_str!("../../../../docs/runbook.md").split("\n## ").collect();
+    let sections: Vec<_> = include_str!("../../../../docs/operate/runbook.md").split("\n## ").collect();
     for (title, step) in [
         ("Move a machine", "`retired-vote-keys/`"),
         ("Lost disk", "`retired-vote-keys/`"),

@@ -1,4 +1,4 @@
-//! An operator's work on a chain that the released binary has created, with the commands of `docs/administration.md`.
+//! An operator's work on a chain that the released binary has created, with the commands of `docs/operate/administration.md`.
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;

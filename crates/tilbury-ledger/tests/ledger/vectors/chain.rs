@@ -17,7 +17,7 @@ use tilbury_types::{
 use super::encode_hex;
 use crate::test_chain::{StoredBlock, TestChain, build_endpoint, build_transfer, describe_network, get_owner};
 
-/// `SystemSummary` as `docs/ledger.md` defines it.
+/// `SystemSummary` as `docs/specification/ledger.md` defines it.
 type SystemSummary = (Hash, u64, Vec<u64>, StakingSummary, Vec<(u64, u64, Hash)>);
 type Version2Summary = ((u64, bool), (u64, Hash), Vec<BlsPublicKey>);
 type StakingSummary = (OpenTerm, u64, u64, Option<Hash>, Hash, Hash, [(u64, Hash); 5]);

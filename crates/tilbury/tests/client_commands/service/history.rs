@@ -23,7 +23,7 @@ const ORDER_KIND_COUNT: u64 = 6;
 /// The indices of the sender and the recipient, and the amount in USD.
 type Payment = (usize, usize, u64);
 
-/// Repeats a request after each response that docs/service.md calls retryable, and returns the body of status 200.
+/// Repeats a request after each response that docs/send/service.md calls retryable, and returns the body of status 200.
 fn request_outcome(replica: &Replica, method: &Method, path: &str, body: &Value) -> Value {
     let mut response = (0, Value::Null);
     wait_until(&format!("{method} {path} has an outcome"), || {
