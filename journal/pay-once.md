@@ -128,7 +128,7 @@ The old model tested the journal and the comparisons, and went with them. Paths 
 | payer `model/mod.rs`, `orders.rs` and `reruns.rs`: crashes, races, cancellations, final failures, expiry, exports and earlier releases | `no_row_is_paid_twice_and_every_report_is_true`; `model/cases.rs`; `service::order_table`; `crashes` |
 | payer `disabling_any_guard_causes_a_violation` | A test of the same name, with the guards of the new engine. |
 | all tests that a payment under another name, or a renamed file under a new one, is refused | Nothing, because two IDs are two orders: `known_issue_other_name_is_invisible`. A script without an ID is refused: `script_without_an_id_is_refused_and_a_new_order_prints_one_for_its_retry`. One comparison remains: `failed_row_that_was_paid_by_hand_is_retried_only_with_a_confirmation`. |
-| payer `model/forks.rs`, `journal_of_an_abandoned_fork_stops_the_run_until_it_is_renamed` | Nothing, because no result is stored. `frozen_payer_reports_no_row_as_paid` covers a conflict during a run. |
+| payer `model/forks.rs`, `journal_of_an_abandoned_fork_stops_the_run_until_it_is_renamed` | Nothing, because no result is stored. `frozen_payer_reports_no_row_as_paid` covers a payer that is frozen before its run. No test covers a conflict during a run. |
 | payer `migrations/tests.rs`, `released_journal_opens_with_every_attempt_and_becomes_one_file` | `journal_of_each_format_names_its_batch_and_no_other`; `operations/released_clients.rs` |
 | the tests that a batch of 0.1.0 to 0.4.0 continues | It is refused now: `released_clients.rs`; `upgrade/payers.rs`; `earlier_name_is_not_paid_again_without_its_journal_or_its_receipt` |
 | `journal_file_is_complete_by_itself_after_any_signal`, `rerun_after_a_crash_sends_the_same_transactions`, `edited_pending_row_is_paid_only_if_its_old_transaction_never_executed` | `copy_of_the_key_continues_a_file_after_any_signal`; `rerun_after_a_crash_pays_each_row_once_whether_or_not_its_transaction_was_lost`; `reverting_the_edit_of_a_paid_row_is_refused` |
